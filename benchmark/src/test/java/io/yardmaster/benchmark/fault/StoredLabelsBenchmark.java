@@ -15,8 +15,8 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.consensus.storage.SnapshotDirectory;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -131,14 +131,15 @@ record StoredLabelsBenchmark(LocalCluster cluster, long labelCount) {
                   Comparator.comparingLong(entry -> entry.getValue().journalIndex()))
               .getKey();
       MetadataImage image = SnapshotFiles.readSnapshot(newest.createStateDirectory(), store);
-      putLabels(new History(new VersionedStore(store, image.journalIndex()), image), txnId);
+      putLabels(
+          new TransactionStore(new VersionedStore(store, image.journalIndex()), image), txnId);
       for (Map.Entry<SnapshotDirectory, MetadataImage> entry : images.entrySet()) {
         rewriteSnapshot(entry.getKey(), entry.getValue(), store);
       }
     }
   }
 
-  private void putLabels(History history, long txnId) {
+  private void putLabels(TransactionStore history, long txnId) {
     TransactionStatus transaction = history.getTransaction(txnId);
     SplittableRandom random = new SplittableRandom(1);
     for (long number = 1; number <= labelCount; number++) {

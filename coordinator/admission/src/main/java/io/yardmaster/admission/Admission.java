@@ -50,7 +50,7 @@ public final class Admission {
       new FairShare<>("connectionId", /* multipleOfFreeAmount= */ 3);
   private final SpillSpace spillSpace;
   private final CpuRateLimiter cpuRateLimiter;
-  private final ScanPacer scanPacer;
+  private final ScanConcurrencyLimiter scanConcurrencyLimiter;
   private final WorkerThreads workerThreads;
   private final Map<ResourceGroup, AdmissionQueue> queues = new EnumMap<>(ResourceGroup.class);
 
@@ -73,8 +73,8 @@ public final class Admission {
     }
     this.cpuRateLimiter =
         new CpuRateLimiter(Runtime.getRuntime().availableProcessors(), clock.nanoTime(), registry);
-    this.scanPacer =
-        new ScanPacer(
+    this.scanConcurrencyLimiter =
+        new ScanConcurrencyLimiter(
             getQueue(ResourceGroup.PACED_FRAGMENTS),
             settings.get(AdmissionSettings.TARGET_PUBLISH_LATENCY),
             clock);
@@ -109,8 +109,8 @@ public final class Admission {
     return requireNonNull(queues.get(group));
   }
 
-  public ScanPacer getScanPacer() {
-    return scanPacer;
+  public ScanConcurrencyLimiter getScanConcurrencyLimiter() {
+    return scanConcurrencyLimiter;
   }
 
   /** Returns the part of the heap that no request can take. */

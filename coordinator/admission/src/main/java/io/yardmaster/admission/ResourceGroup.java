@@ -12,7 +12,10 @@ public enum ResourceGroup {
   EXPORTS,
   /** Scans that build maintained results. Its permits are the fragments that run at once. */
   CACHE_BUILDS,
-  /** The running fragments of large scans. {@link ScanPacer} adapts the number of permits. */
+  /**
+   * The running fragments of large scans. {@link ScanConcurrencyLimiter} adapts the number of
+   * permits.
+   */
   PACED_FRAGMENTS,
   /** Queries that need much of {@link MemoryShare#QUERIES}, and so run one at a time. */
   MEMORY_INTENSIVE_QUERIES,

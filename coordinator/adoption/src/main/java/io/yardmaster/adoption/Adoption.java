@@ -7,7 +7,7 @@ import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -43,7 +43,7 @@ public record Adoption(
       ByteString chunk =
           imageFile.substring(offset, Math.min(imageFile.size(), offset + IMAGE_BYTES_PER_RECORD));
       proposeStep(createStep().setImageChunk(chunk));
-      finish.addChunkHashes(History.hashImageChunk(chunk));
+      finish.addChunkHashes(TransactionStore.hashImageChunk(chunk));
     }
     proposeStep(createStep().setFinish(finish));
   }

@@ -73,7 +73,7 @@ final class JournalCopy implements Closeable {
 
   List<ExportedLabel> readLabels(long databaseId, String previousLabel) {
     return ExportService.readLabelPage(
-        stateMachine.getHistory(getImage()), databaseId, previousLabel);
+        stateMachine.getTransactionStore(getImage()), databaseId, previousLabel);
   }
 
   /**

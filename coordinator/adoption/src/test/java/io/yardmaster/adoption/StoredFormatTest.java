@@ -106,7 +106,7 @@ class StoredFormatTest {
       assertFixtureContents(image);
       assertFormatFeatures(fixture, image);
       long databaseId = image.catalog().getDatabase("freight").id();
-      assertThat(stateMachine.getHistory(image).streamLabels(databaseId, ""))
+      assertThat(stateMachine.getTransactionStore(image).streamLabels(databaseId, ""))
           .allMatch(
               label -> label.getTableId() == image.catalog().getTable("freight", "scans").id())
           .extracting(LabelStatus::getLabel, LabelStatus::getState)

@@ -11,7 +11,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.rpc.PeerServer;
@@ -100,17 +100,21 @@ public final class ExportService {
   }
 
   private ExportLabelsReply readLabels(ExportLabelsRequest request) {
-    History history =
-        metadata.stateMachine().getHistory(getExport(request.getJournalIndex()).image());
+    TransactionStore transactionStore =
+        metadata.stateMachine().getTransactionStore(getExport(request.getJournalIndex()).image());
     return ExportLabelsReply.newBuilder()
-        .addAllLabels(readLabelPage(history, request.getDatabaseId(), request.getPreviousLabel()))
+        .addAllLabels(
+            readLabelPage(transactionStore, request.getDatabaseId(), request.getPreviousLabel()))
         .build();
   }
 
   /** Returns the next labels after {@code previousLabel}; none after the last one. */
   public static List<ExportedLabel> readLabelPage(
-      History history, long databaseId, String previousLabel) {
-    return history.streamLabelsAfter(databaseId, previousLabel).limit(LABELS_PER_REPLY).toList();
+      TransactionStore transactionStore, long databaseId, String previousLabel) {
+    return transactionStore
+        .streamLabelsAfter(databaseId, previousLabel)
+        .limit(LABELS_PER_REPLY)
+        .toList();
   }
 
   private synchronized Export getExport(long journalIndex) {

@@ -6,9 +6,9 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.History;
-import io.yardmaster.metadata.history.LoadLocator;
-import io.yardmaster.metadata.history.LoadPresence;
+import io.yardmaster.metadata.history.LabelLineageResolver;
+import io.yardmaster.metadata.history.LabelRowState;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
@@ -52,27 +52,27 @@ public record LocalMetadataView(
 
   @Override
   public Optional<LabelStatus> findLabel(long databaseId, String label) {
-    return getHistory().findLabel(databaseId, label);
+    return getTransactionStore().findLabel(databaseId, label);
   }
 
   @Override
   public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
-    return getHistory().streamLabels(databaseId, prefix);
+    return getTransactionStore().streamLabels(databaseId, prefix);
   }
 
   @Override
   public TransactionStatus getTransaction(long txnId) {
-    return getHistory().getTransaction(txnId);
+    return getTransactionStore().getTransaction(txnId);
   }
 
   @Override
-  public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
-    return getHistory().getLoadPresence(load, table);
+  public LabelRowState getLabelRowState(TransactionStatus load, Table table) {
+    return getTransactionStore().getLabelRowState(load, table);
   }
 
   @Override
   public Predicate<TransactionStatus> createRemovedLoadFilter() {
-    return new LoadLocator(getHistory())::isRemoved;
+    return new LabelLineageResolver(getTransactionStore())::isRemoved;
   }
 
   @Override
@@ -80,7 +80,7 @@ public record LocalMetadataView(
     return stateMachine.getColumnHistory();
   }
 
-  private History getHistory() {
-    return stateMachine.getHistory(getImage());
+  private TransactionStore getTransactionStore() {
+    return stateMachine.getTransactionStore(getImage());
   }
 }

@@ -6,9 +6,9 @@ import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.UndoLoggingStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Command;
@@ -75,8 +75,8 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   /**
    * Returns the history as of {@code pinnedImage}, which is the current image or an earlier one.
    */
-  public History getHistory(MetadataImage pinnedImage) {
-    return new History(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
+  public TransactionStore getTransactionStore(MetadataImage pinnedImage) {
+    return new TransactionStore(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
   }
 
   /**

@@ -2,7 +2,7 @@ package io.yardmaster.cluster;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.LoadPresence;
+import io.yardmaster.metadata.history.LabelRowState;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
@@ -41,7 +41,7 @@ public interface MetadataView {
   TransactionStatus getTransaction(long txnId);
 
   /** Returns whether {@code table} has the rows of {@code load}, by the local image. */
-  LoadPresence getLoadPresence(TransactionStatus load, Table table);
+  LabelRowState getLabelRowState(TransactionStatus load, Table table);
 
   /** Returns a test of whether DDL has removed all rows of a load, for one scan of labels. */
   default Predicate<TransactionStatus> createRemovedLoadFilter() {

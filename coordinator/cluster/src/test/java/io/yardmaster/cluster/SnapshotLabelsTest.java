@@ -51,7 +51,10 @@ class SnapshotLabelsTest {
 
       MetadataImage image = stateMachine.getImage();
       assertThat(image.catalog().databases()).hasSize(3);
-      assertThat(stateMachine.getHistory(image).findCommandOutcome(ByteString.copyFromUtf8("kept")))
+      assertThat(
+              stateMachine
+                  .getTransactionStore(image)
+                  .findCommandOutcome(ByteString.copyFromUtf8("kept")))
           .isPresent();
     }
   }

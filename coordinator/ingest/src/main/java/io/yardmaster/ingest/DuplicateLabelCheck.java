@@ -9,8 +9,8 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.LoadLocator;
-import io.yardmaster.metadata.history.LoadPresence;
+import io.yardmaster.metadata.history.LabelLineageResolver;
+import io.yardmaster.metadata.history.LabelRowState;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -40,10 +40,10 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
             .findLabel(request.table().databaseId(), request.label())
             .orElse(LabelStatus.getDefaultInstance());
     TransactionStatus earlier =
-        LoadLocator.restrictToLabel(metadata.getTransaction(result.txnId()), label);
-    LoadPresence presence = metadata.getLoadPresence(earlier, request.table());
-    if (presence == LoadPresence.PRESENT && label.getPossiblyRemoved()) {
-      presence = LoadPresence.POSSIBLY_REMOVED;
+        LabelLineageResolver.restrictToLabel(metadata.getTransaction(result.txnId()), label);
+    LabelRowState presence = metadata.getLabelRowState(earlier, request.table());
+    if (presence == LabelRowState.PRESENT && label.getPossiblyRemoved()) {
+      presence = LabelRowState.POSSIBLY_REMOVED;
     }
     return switch (presence) {
       case PRESENT ->

@@ -6,14 +6,14 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.DeletedKeys;
-import io.yardmaster.ingest.lookup.EnlargedRows;
 import io.yardmaster.ingest.lookup.KeyHashCollector;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.lookup.ReadValidator;
 import io.yardmaster.ingest.lookup.RowSizeRule;
+import io.yardmaster.ingest.lookup.RowSizeTracker;
+import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -58,7 +58,7 @@ public final class Load implements AutoCloseable {
   /** Even a chunk of one partition is worth sorting if it leaves more runs. */
   private static final int MAX_RUN_COUNT_OF_SORTED_CHUNK = 64;
 
-  /** A chunk with more runs would fill the index of {@link DeferredRows} too soon. */
+  /** A chunk with more runs would fill the index of {@link SpilledRows} too soon. */
   private static final int MAX_RUN_COUNT_FOR_TABLET_SORT = 4096;
 
   /** Told once, with neither argument if the load was closed before its commit. */
@@ -80,7 +80,7 @@ public final class Load implements AutoCloseable {
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
   private final Optional<KeyHashCollector> keyHashes;
-  private final EnlargedRows enlargedRows;
+  private final RowSizeTracker rowSizeTracker;
 
   /** The options of this load if it commits outside a group. */
   private final CommitOptions ownCommitOptions;
@@ -92,8 +92,8 @@ public final class Load implements AutoCloseable {
   private long streamedRowCount;
   private long tabletCount;
   private long runCount;
-  private @Nullable DeferredRows deferredRows;
-  private @Nullable CheckedStream stream;
+  private @Nullable SpilledRows spilledRows;
+  private @Nullable ValidatingLoadWriter stream;
   private long prepareNanos;
   private boolean hasConcurrentArrivals;
   private boolean ended;
@@ -129,7 +129,7 @@ public final class Load implements AutoCloseable {
                 request.commitOptions().twoPhase())
             : Optional.empty();
     deletedKeys = newKeyRule.map(rule -> new DeletedKeys(rule, lookup.memory()));
-    enlargedRows = new EnlargedRows(lookup.memory());
+    rowSizeTracker = new RowSizeTracker(lookup.memory());
     keyHashes =
         context.getImage().supports(Feature.DISJOINT_KEYS)
             ? KeyHashCollector.find(
@@ -228,7 +228,7 @@ public final class Load implements AutoCloseable {
             rule ->
                 lookup.rejectOversizedRows(
                     rule,
-                    enlargedRows,
+                    rowSizeTracker,
                     request.partitionNames(),
                     rows,
                     selection,
@@ -280,11 +280,11 @@ public final class Load implements AutoCloseable {
 
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
-    if (deferredRows != null) {
+    if (spilledRows != null) {
       finishChunk();
     }
-    if (deferredRows != null) {
-      writeDeferredRows();
+    if (spilledRows != null) {
+      writeSpilledRows();
     }
     PartitionedRows rows = buffer.takeRows();
     RowAccounting.checkRowCounts(
@@ -318,9 +318,9 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     deletedKeys.ifPresent(DeletedKeys::close);
-    enlargedRows.close();
-    if (deferredRows != null) {
-      deferredRows.close();
+    rowSizeTracker.close();
+    if (spilledRows != null) {
+      spilledRows.close();
     }
     if (!ended) {
       ended = true;
@@ -334,7 +334,7 @@ public final class Load implements AutoCloseable {
   private LoadLabel describeLabel() {
     LoadKeys.Builder builder = LoadKeys.newBuilder();
     keyHashes.ifPresent(hashes -> hashes.describeKeys(builder));
-    enlargedRows.describeKeys(builder);
+    rowSizeTracker.describeKeys(builder);
     LoadKeys keys = builder.build();
     return keys.equals(LoadKeys.getDefaultInstance())
         ? label
@@ -370,35 +370,35 @@ public final class Load implements AutoCloseable {
 
   private void writeOrDeferChunk(PartitionedRows chunk) {
     // Once rows are deferred, all later ones must follow them.
-    if (deferredRows == null && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
+    if (spilledRows == null && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
       long chunkRunCount = countRuns(chunk);
       if (chunk.batches().size() > MAX_PARTITION_COUNT_OF_SORTED_CHUNK
           || chunkRunCount > MAX_RUN_COUNT_OF_SORTED_CHUNK) {
-        deferredRows =
-            new DeferredRows(
+        spilledRows =
+            new SpilledRows(
                 memory.createSpillFile(),
                 converter.getSchema(),
                 chunkRunCount > MAX_RUN_COUNT_FOR_TABLET_SORT ? _ -> 1 : this::getBucketCount);
       }
     }
-    if (deferredRows == null) {
+    if (spilledRows == null) {
       writeChunk(chunk);
       return;
     }
-    if (!deferredRows.tryAppendChunk(chunk)) {
-      writeDeferredRows();
+    if (!spilledRows.tryAppendChunk(chunk)) {
+      writeSpilledRows();
       writeOrDeferChunk(chunk);
       return;
     }
-    memory.setIndexBytes(deferredRows.getHeapBytes());
-    if (deferredRows.isFull()) {
-      writeDeferredRows();
+    memory.setIndexBytes(spilledRows.getHeapBytes());
+    if (spilledRows.isFull()) {
+      writeSpilledRows();
     }
   }
 
-  private void writeDeferredRows() {
-    try (DeferredRows rows = requireNonNull(deferredRows)) {
-      deferredRows = null;
+  private void writeSpilledRows() {
+    try (SpilledRows rows = requireNonNull(spilledRows)) {
+      spilledRows = null;
       rows.readRows(
           (partitionId, batch) ->
               forEachSlice(
@@ -415,9 +415,10 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private CheckedStream openStream() {
+  private ValidatingLoadWriter openStream() {
     if (stream == null) {
-      stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
+      stream =
+          new ValidatingLoadWriter(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
     }
     return stream;
   }

@@ -2,8 +2,8 @@ package io.yardmaster.ingest;
 
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
-import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
@@ -37,7 +37,7 @@ record LoadDispatcher(
         lookup.mayOverflowSum(SumColumn.computeBounds(load.schema(), load.rows()));
     if (load.options().twoPhase()) {
       return mayOverflowSum
-          ? new CheckedStream(lookup, load.schema(), load.options(), Optional.empty())
+          ? new ValidatingLoadWriter(lookup, load.schema(), load.options(), Optional.empty())
               .commit(load.rows(), load.label(), load::deadlineNanos)
           : precommitter.commitLoad(load);
     }

@@ -154,7 +154,7 @@ public final class LoadMemory {
     return spillSpace.new QueryFiles().createFile();
   }
 
-  /** Sets the memory for the index of {@link DeferredRows}. */
+  /** Sets the memory for the index of {@link SpilledRows}. */
   void setIndexBytes(long indexBytes) {
     this.indexBytes = indexBytes;
     reserveHeldBytes();

@@ -18,7 +18,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.metadata.history.LoadPresence;
+import io.yardmaster.metadata.history.LabelRowState;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -300,7 +300,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   }
 
   @Override
-  public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
-    return LoadPresence.PRESENT;
+  public LabelRowState getLabelRowState(TransactionStatus load, Table table) {
+    return LabelRowState.PRESENT;
   }
 }

@@ -13,10 +13,10 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
-import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
+import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.RowBuffer;
@@ -46,10 +46,10 @@ class KeyLookupTest {
       new KeyLookup(context, (_, _, _, _) -> {}, memory, new SumBoundScanner());
 
   @Test
-  void abortsCheckedStreamWhoseCommitThrows() {
+  void abortsValidatingLoadWriterWhoseCommitThrows() {
     WriteSchema schema = WriteSchema.ofAllColumns(table);
-    CheckedStream stream =
-        new CheckedStream(lookup, schema, CommitOptions.UNCONDITIONAL, Optional.empty());
+    ValidatingLoadWriter stream =
+        new ValidatingLoadWriter(lookup, schema, CommitOptions.UNCONDITIONAL, Optional.empty());
     RowBuffer buffer = new RowBuffer(schema);
     buffer.appendRows(
         table.getPartition("p0").id(),

@@ -15,10 +15,11 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.CatalogMaintenance;
 import io.yardmaster.master.catalog.CommandExecutor;
-import io.yardmaster.master.catalog.PrecommitBackupCleaner;
+import io.yardmaster.master.catalog.PrecommitRedoLogCleaner;
 import io.yardmaster.master.catalog.ReplicaCreator;
 import io.yardmaster.master.catalog.RetiredReplicaScanner;
 import io.yardmaster.master.compaction.CompactionMonitor;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
@@ -26,7 +27,6 @@ import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.PlacementScanner;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.repair.ReportReconciler;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publisher;
 import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.master.transaction.TransactionMonitor;
@@ -43,7 +43,7 @@ import java.util.function.Consumer;
 final class ActiveMaster {
   private static final int MAX_LISTED_ALERTS = 20;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final CoordinatorMonitor coordinators;
   private final CompactionMonitor compaction;
@@ -52,30 +52,30 @@ final class ActiveMaster {
   private final TransactionManager transactions;
   private final CommandExecutor commands;
 
-  ActiveMaster(Term term) {
-    this.term = term;
-    nodes = new NodeMonitor(term);
-    coordinators = new CoordinatorMonitor(term, nodes);
-    compaction = new CompactionMonitor(term, nodes);
-    ReplicaPlacer placer = new ReplicaPlacer(term, nodes);
-    NodeCommands nodeCommands = new NodeCommands(term);
-    repairs = new RepairScheduler(term, nodes, placer, nodeCommands);
-    reports = new ReportReconciler(term, repairs, nodeCommands);
+  ActiveMaster(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    nodes = new NodeMonitor(masterContext);
+    coordinators = new CoordinatorMonitor(masterContext, nodes);
+    compaction = new CompactionMonitor(masterContext, nodes);
+    ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes);
+    NodeCommands nodeCommands = new NodeCommands(masterContext);
+    repairs = new RepairScheduler(masterContext, nodes, placer, nodeCommands);
+    reports = new ReportReconciler(masterContext, repairs, nodeCommands);
     transactions =
         new TransactionManager(
-            term,
-            new Publisher(term, nodes, repairs, nodeCommands, compaction),
-            new TransactionMonitor(term, nodes, repairs, nodeCommands),
+            masterContext,
+            new Publisher(masterContext, nodes, repairs, nodeCommands, compaction),
+            new TransactionMonitor(masterContext, nodes, repairs, nodeCommands),
             repairs,
             nodeCommands);
     commands =
         new CommandExecutor(
-            term,
+            masterContext,
             nodes,
             coordinators,
             placer,
-            new ReplicaCreator(term, repairs, nodeCommands),
-            new PrecommitBackupCleaner(term, nodeCommands),
+            new ReplicaCreator(masterContext, repairs, nodeCommands),
+            new PrecommitRedoLogCleaner(masterContext, nodeCommands),
             transactions);
 
     nodes.start(reports::requestReport);
@@ -83,13 +83,13 @@ final class ActiveMaster {
     commands.start();
     coordinators.start();
     compaction.start();
-    new PlacementScanner(term, nodes, placer, repairs, compaction).start();
-    new CatalogMaintenance(term, commands, coordinators).start();
-    new RetiredReplicaScanner(term, nodes, placer, nodeCommands).start();
+    new PlacementScanner(masterContext, nodes, placer, repairs, compaction).start();
+    new CatalogMaintenance(masterContext, commands, coordinators).start();
+    new RetiredReplicaScanner(masterContext, nodes, placer, nodeCommands).start();
   }
 
   void propose(JournalRecord record, CompletableFuture<OutcomeReply> reply) {
-    if (term.isJournalOverloaded()) {
+    if (masterContext.isJournalOverloaded()) {
       throw new YardmasterException(ErrorCode.OVERLOADED, "The journal's queue is full");
     }
     Consumer<Outcome> callback =
@@ -97,7 +97,7 @@ final class ActiveMaster {
             reply.complete(
                 OutcomeReply.newBuilder()
                     .setOutcome(outcome)
-                    .setJournalIndex(term.getImage().journalIndex())
+                    .setJournalIndex(masterContext.getImage().journalIndex())
                     .build());
     switch (record.getKindCase()) {
       case COMMIT ->
@@ -119,13 +119,13 @@ final class ActiveMaster {
    * The last step replaces the cluster id, the epoch offset and the nodes, so the term restarts.
    */
   private void proposeImportStep(JournalRecord record, Consumer<Outcome> callback) {
-    var _ = term.previewRecord(record);
-    term.propose(
+    var _ = masterContext.previewRecord(record);
+    masterContext.propose(
         record.toBuilder(),
         outcome -> {
           callback.accept(outcome);
-          if (record.getImportStep().hasFinish() && Term.isAccepted(outcome)) {
-            term.execute(term::restart);
+          if (record.getImportStep().hasFinish() && MasterContext.isAccepted(outcome)) {
+            masterContext.execute(masterContext::restart);
           }
         });
   }
@@ -145,7 +145,7 @@ final class ActiveMaster {
             .addAllNodes(nodes.listStatuses())
             .setRepair(
                 repairs.getStatus().toBuilder()
-                    .addAllAlerts(Iterables.limit(term.getAlerts(), MAX_LISTED_ALERTS)))
+                    .addAllAlerts(Iterables.limit(masterContext.getAlerts(), MAX_LISTED_ALERTS)))
             .build());
   }
 
@@ -181,7 +181,7 @@ final class ActiveMaster {
               .changeMembership(request)
               .whenComplete(
                   (_, failure) ->
-                      term.execute(
+                      masterContext.execute(
                           failure == null
                               ? onSuccess
                               : () ->
@@ -190,8 +190,10 @@ final class ActiveMaster {
   }
 
   private void raiseFeatureLevel(int level, Runnable onSuccess) {
-    if (FeatureLevelChange.isRequired(term.getImage(), level, coordinators.listStatuses())) {
-      term.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> onSuccess.run());
+    if (FeatureLevelChange.isRequired(
+        masterContext.getImage(), level, coordinators.listStatuses())) {
+      masterContext.propose(
+          JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> onSuccess.run());
     } else {
       onSuccess.run();
     }
@@ -199,6 +201,6 @@ final class ActiveMaster {
 
   /** Called on an I/O thread. */
   void acceptReport(EncodedReport report) {
-    term.execute(() -> reports.acceptReport(report));
+    masterContext.execute(() -> reports.acceptReport(report));
   }
 }

@@ -1,7 +1,7 @@
 package io.yardmaster.master;
 
 import io.yardmaster.common.Epochs;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.NodeInfo;
 import java.util.Optional;
@@ -13,15 +13,15 @@ import java.util.function.LongConsumer;
  * the journal has forgotten, including those of an earlier recovery from the same disk.
  */
 final class ForcedRecovery {
-  private final Term term;
+  private final MasterContext masterContext;
   private final LongConsumer callback;
   private long highestEpoch;
 
   /**
    * {@code callback} gets the highest epoch that a node has from a master of this journal, or 0.
    */
-  ForcedRecovery(Term term, LongConsumer callback) {
-    this.term = term;
+  ForcedRecovery(MasterContext masterContext, LongConsumer callback) {
+    this.masterContext = masterContext;
     this.callback = callback;
   }
 
@@ -50,12 +50,13 @@ final class ForcedRecovery {
   }
 
   void readEpochs() {
-    new NodePoll(term, this::recordEpoch, () -> callback.accept(highestEpoch)).pollNodes();
+    new NodePoll(masterContext, this::recordEpoch, () -> callback.accept(highestEpoch)).pollNodes();
   }
 
   private void recordEpoch(long nodeId, NodeInfo node, Consumer<Boolean> answerCallback) {
     // A later fence has given the node to another journal, so this master must stay below it.
-    if (Epochs.compareFences(node.getEpoch(), term.getImage().cluster().getEpochOffset()) == 0) {
+    if (Epochs.compareFences(node.getEpoch(), masterContext.getImage().cluster().getEpochOffset())
+        == 0) {
       highestEpoch = Math.max(highestEpoch, node.getEpoch());
     }
     answerCallback.accept(true);

@@ -2,7 +2,7 @@ package io.yardmaster.master;
 
 import io.yardmaster.common.Epochs;
 import io.yardmaster.common.IdRanges;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -27,14 +27,14 @@ import java.util.stream.Collectors;
 final class LostEntryCheck {
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(30);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final MetadataImage image;
   private final Set<Long> divergedPartitionIds;
   private Optional<String> evidence = Optional.empty();
 
-  LostEntryCheck(Term term) {
-    this.term = term;
-    image = term.getImage();
+  LostEntryCheck(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    image = masterContext.getImage();
     divergedPartitionIds =
         image.cluster().getDivergedReplicasList().stream()
             .map(DivergedReplica::getPartitionId)
@@ -43,7 +43,7 @@ final class LostEntryCheck {
 
   /** Passes {@code callback} the description of one lost effect, or empty if it found none. */
   void findEvidence(Consumer<Optional<String>> callback) {
-    new NodePoll(term, this::inspectNode, () -> callback.accept(evidence)).pollNodes();
+    new NodePoll(masterContext, this::inspectNode, () -> callback.accept(evidence)).pollNodes();
   }
 
   private void inspectNode(long nodeId, NodeInfo node, Consumer<Boolean> callback) {
@@ -66,11 +66,13 @@ final class LostEntryCheck {
       callback.accept(true);
       return;
     }
-    term.callNode(
-        term.newRequest(nodeId).setGetReplicas(GetReplicasRequest.newBuilder().setAll(true)),
+    masterContext.callNode(
+        masterContext
+            .newRequest(nodeId)
+            .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true)),
         LISTING_TIMEOUT,
         reply ->
-            term.computeInBackground(
+            masterContext.computeInBackground(
                 () -> describeLostVersion(nodeId, reply.getGetReplicas().getReplicasList()),
                 description -> {
                   evidence = evidence.or(() -> description);

@@ -23,9 +23,9 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.PendingConfirmation;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterEnvironment;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
@@ -64,7 +64,7 @@ public final class Master implements LeadershipListener {
   private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
 
   private long nextCallId;
-  private @Nullable Term term;
+  private @Nullable MasterContext masterContext;
   private volatile @Nullable ActiveMaster activeMaster;
 
   @VisibleForTesting
@@ -147,25 +147,28 @@ public final class Master implements LeadershipListener {
   }
 
   private void beginTerm(long raftTerm) {
-    Term newTerm = replaceTerm(raftTerm);
+    MasterContext newContext = replaceContext(raftTerm);
     Optional<PendingConfirmation> confirmation = environment.journal().findPendingConfirmation();
-    if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)
+    if (ForcedRecovery.isPending(newContext.getImage(), raftTerm)
         && confirmation.filter(PendingConfirmation::hasLossReport).isEmpty()) {
       logger.info("Reading the nodes' epochs after a forced recovery");
       new ForcedRecovery(
-              newTerm, epoch -> finishForcedRecovery(newTerm, raftTerm, confirmation, epoch))
+              newContext, epoch -> finishForcedRecovery(newContext, raftTerm, confirmation, epoch))
           .readEpochs();
     } else if (confirmation.isPresent()) {
-      confirmAndBeginEpoch(newTerm, raftTerm, confirmation.get());
+      confirmAndBeginEpoch(newContext, raftTerm, confirmation.get());
     } else {
-      beginEpoch(newTerm, BeginEpoch.newBuilder());
+      beginEpoch(newContext, BeginEpoch.newBuilder());
     }
   }
 
   private void finishForcedRecovery(
-      Term checkTerm, long raftTerm, Optional<PendingConfirmation> confirmation, long nodeEpoch) {
+      MasterContext checkContext,
+      long raftTerm,
+      Optional<PendingConfirmation> confirmation,
+      long nodeEpoch) {
     Optional<String> evidence =
-        ForcedRecovery.findTermReuse(checkTerm.getImage(), raftTerm, nodeEpoch);
+        ForcedRecovery.findTermReuse(checkContext.getImage(), raftTerm, nodeEpoch);
     if (confirmation.isPresent()
         && !confirmation.get().hasRecoveryOrder(raftTerm)
         && evidence.isPresent()) {
@@ -174,15 +177,15 @@ public final class Master implements LeadershipListener {
     }
     confirmation.ifPresent(PendingConfirmation::confirmJournal);
     // The term is replaced because it takes the calls that read the epochs for first heartbeats.
-    beginForcedEpoch(replaceTerm(raftTerm), nodeEpoch);
+    beginForcedEpoch(replaceContext(raftTerm), nodeEpoch);
   }
 
   private void confirmAndBeginEpoch(
-      Term checkTerm, long raftTerm, PendingConfirmation confirmation) {
+      MasterContext checkContext, long raftTerm, PendingConfirmation confirmation) {
     // The nodes that showed the loss to an earlier master may be silent now.
     Optional<String> earlierReport =
         Optional.of("an earlier master has reported it").filter(_ -> confirmation.hasLossReport());
-    new LostEntryCheck(checkTerm)
+    new LostEntryCheck(checkContext)
         .findEvidence(
             evidence ->
                 evidence
@@ -191,58 +194,59 @@ public final class Master implements LeadershipListener {
                         confirmation::reportLoss,
                         () -> {
                           confirmation.confirmJournal();
-                          beginEpoch(replaceTerm(raftTerm), BeginEpoch.newBuilder());
+                          beginEpoch(replaceContext(raftTerm), BeginEpoch.newBuilder());
                         }));
   }
 
-  private Term replaceTerm(long raftTerm) {
+  private MasterContext replaceContext(long raftTerm) {
     endTerm();
-    Term newTerm = new Term(environment, raftTerm, () -> restartTerm(raftTerm));
-    term = newTerm;
-    return newTerm;
+    MasterContext newContext =
+        new MasterContext(environment, raftTerm, () -> restartTerm(raftTerm));
+    masterContext = newContext;
+    return newContext;
   }
 
-  private void beginForcedEpoch(Term newTerm, long highestNodeEpoch) {
-    boolean canSkipIds = newTerm.getImage().supports(Feature.JOURNAL_IDENTITY);
-    if (!canSkipIds && highestNodeEpoch > newTerm.getImage().epoch()) {
+  private void beginForcedEpoch(MasterContext newContext, long highestNodeEpoch) {
+    boolean canSkipIds = newContext.getImage().supports(Feature.JOURNAL_IDENTITY);
+    if (!canSkipIds && highestNodeEpoch > newContext.getImage().epoch()) {
       int level = Feature.JOURNAL_IDENTITY.getLevel();
-      newTerm.raiseAlert(
+      newContext.raiseAlert(
           "forced recovery",
           _ -> true,
           "The forced recovery has lost the entries of epoch=%d. The feature level is raised to %d, so that their ids are not issued again"
               .formatted(highestNodeEpoch, level));
-      newTerm.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> {});
+      newContext.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> {});
       canSkipIds = true;
     }
     BeginEpoch.Builder record = BeginEpoch.newBuilder();
     if (canSkipIds) {
       record.setForcedRecovery(true).setHighestNodeEpoch(highestNodeEpoch);
     }
-    beginEpoch(newTerm, record);
+    beginEpoch(newContext, record);
   }
 
-  private void beginEpoch(Term newTerm, BeginEpoch.Builder record) {
+  private void beginEpoch(MasterContext newContext, BeginEpoch.Builder record) {
     record
-        .setMasterAddress(newTerm.getSetting(CoordinatorSettings.RPC_ADDRESS))
+        .setMasterAddress(newContext.getSetting(CoordinatorSettings.RPC_ADDRESS))
         .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
-    boolean isNewCluster = newTerm.getImage().epoch() == 0;
-    newTerm.propose(
+    boolean isNewCluster = newContext.getImage().epoch() == 0;
+    newContext.propose(
         JournalRecord.newBuilder().setBeginEpoch(record),
         _ -> {
-          logger.info("This coordinator is the master in epoch={}", newTerm.getImage().epoch());
-          activeMaster = new ActiveMaster(newTerm);
+          logger.info("This coordinator is the master in epoch={}", newContext.getImage().epoch());
+          activeMaster = new ActiveMaster(newContext);
         });
-    int bootstrapLevel = newTerm.getSetting(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
+    int bootstrapLevel = newContext.getSetting(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
     if (isNewCluster && bootstrapLevel > FeatureLevel.LOWEST) {
       // It shares the entry of BeginEpoch, so no failover can separate them.
-      newTerm.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(bootstrapLevel), _ -> {});
+      newContext.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(bootstrapLevel), _ -> {});
     }
-    if (isNewCluster && newTerm.getSetting(MasterSettings.BOOTSTRAP_FOR_ADOPTION)) {
+    if (isNewCluster && newContext.getSetting(MasterSettings.BOOTSTRAP_FOR_ADOPTION)) {
       ImportStep.Builder step =
           ImportStep.newBuilder()
               .setClusterId(MetadataImage.AWAITED_CLUSTER_ID)
               .setLabels(ExportedLabels.getDefaultInstance());
-      newTerm.propose(JournalRecord.newBuilder().setImportStep(step), _ -> {});
+      newContext.propose(JournalRecord.newBuilder().setImportStep(step), _ -> {});
     }
   }
 
@@ -251,15 +255,15 @@ public final class Master implements LeadershipListener {
    */
   private void restartTerm(long raftTerm) {
     endTerm();
-    term = new Term(environment, raftTerm, () -> {});
-    term.schedule(RESTART_DELAY, () -> beginTerm(raftTerm));
+    masterContext = new MasterContext(environment, raftTerm, () -> {});
+    masterContext.schedule(RESTART_DELAY, () -> beginTerm(raftTerm));
   }
 
   private void endTerm() {
-    if (term != null) {
-      term.close();
+    if (masterContext != null) {
+      masterContext.close();
     }
-    term = null;
+    masterContext = null;
     activeMaster = null;
     List<CompletableFuture<?>> replies = List.copyOf(pendingReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
@@ -304,7 +308,7 @@ public final class Master implements LeadershipListener {
       reply.completeExceptionally(refusal);
     } catch (RuntimeException defect) {
       reply.completeExceptionally(defect);
-      requireNonNull(term).restart();
+      requireNonNull(masterContext).restart();
       throw defect;
     }
   }

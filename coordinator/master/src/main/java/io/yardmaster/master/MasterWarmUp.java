@@ -11,8 +11,8 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OutcomeReply;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Futures;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -47,19 +47,19 @@ public final class MasterWarmUp {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final MasterEnvironment environment;
-  private final Term term;
+  private final MasterContext masterContext;
   private final ActiveMaster master;
 
   private MasterWarmUp(EventLoop loop) {
     environment = StubEnvironment.create(loop);
-    term = new Term(environment, /* raftTerm= */ 1, () -> {});
+    masterContext = new MasterContext(environment, /* raftTerm= */ 1, () -> {});
     master =
         callOnLoop(
             result ->
-                term.propose(
+                masterContext.propose(
                     JournalRecord.newBuilder()
                         .setBeginEpoch(BeginEpoch.newBuilder().setClusterId(1)),
-                    _ -> result.complete(new ActiveMaster(term))));
+                    _ -> result.complete(new ActiveMaster(masterContext))));
   }
 
   /** Blocks until the sample loads are visible. Closing {@code loop} then frees their master. */
@@ -150,14 +150,16 @@ public final class MasterWarmUp {
     Outcome outcome =
         this.<OutcomeReply>callOnLoop(reply -> master.propose(record, reply)).getOutcome();
     checkState(
-        Term.isAccepted(outcome), "The warm-up's command failed: %s", outcome.getErrorMessage());
+        MasterContext.isAccepted(outcome),
+        "The warm-up's command failed: %s",
+        outcome.getErrorMessage());
     return outcome;
   }
 
   @CanIgnoreReturnValue
   private <T> T callOnLoop(Consumer<CompletableFuture<T>> call) {
     CompletableFuture<T> reply = new CompletableFuture<>();
-    term.execute(() -> call.accept(reply));
+    masterContext.execute(() -> call.accept(reply));
     return Futures.await(reply.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 }

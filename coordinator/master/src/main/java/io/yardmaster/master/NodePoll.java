@@ -2,8 +2,8 @@ package io.yardmaster.master;
 
 import com.google.common.collect.Sets;
 import io.yardmaster.common.Epochs;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.NodeInfo;
@@ -26,23 +26,23 @@ final class NodePoll {
     void inspectNode(long nodeId, NodeInfo node, Consumer<Boolean> callback);
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Inspector inspector;
   private final Runnable callback;
   private final long startNanos;
   private final Set<Long> answeredNodeIds = new HashSet<>();
   private int pendingCallCount;
 
-  NodePoll(Term term, Inspector inspector, Runnable callback) {
-    this.term = term;
+  NodePoll(MasterContext masterContext, Inspector inspector, Runnable callback) {
+    this.masterContext = masterContext;
     this.inspector = inspector;
     this.callback = callback;
-    startNanos = term.nanoTime();
+    startNanos = masterContext.nanoTime();
   }
 
   void pollNodes() {
     Set<Long> nodeIds =
-        Sets.difference(term.getImage().nodes().keySet(), answeredNodeIds).immutableCopy();
+        Sets.difference(masterContext.getImage().nodes().keySet(), answeredNodeIds).immutableCopy();
     if (nodeIds.isEmpty()) {
       callback.run();
       return;
@@ -50,17 +50,17 @@ final class NodePoll {
     pendingCallCount = nodeIds.size();
     for (long nodeId : nodeIds) {
       // A node refuses a heartbeat without an epoch, and describes itself (H2).
-      term.callNode(
+      masterContext.callNode(
           Request.newBuilder()
               .setNodeId(nodeId)
               .setHeartbeat(HeartbeatRequest.getDefaultInstance()),
-          term.getSetting(MasterSettings.HEARTBEAT_TIMEOUT),
+          masterContext.getSetting(MasterSettings.HEARTBEAT_TIMEOUT),
           reply -> inspectNode(nodeId, reply.getHeartbeat().getNodeInfo()));
     }
   }
 
   private void inspectNode(long nodeId, NodeInfo node) {
-    ClusterState cluster = term.getImage().cluster();
+    ClusterState cluster = masterContext.getImage().cluster();
     if (node.getClusterId() != cluster.getClusterId()) {
       finishCall(nodeId, /* answered= */ false);
     } else if (Epochs.compareFences(node.getEpoch(), cluster.getEpochOffset()) < 0) {
@@ -78,11 +78,11 @@ final class NodePoll {
     if (--pendingCallCount > 0) {
       return;
     }
-    if (answeredNodeIds.size() > term.getImage().nodes().size() / 2
-        || term.hasElapsed(MAJORITY_TIMEOUT, startNanos)) {
+    if (answeredNodeIds.size() > masterContext.getImage().nodes().size() / 2
+        || masterContext.hasElapsed(MAJORITY_TIMEOUT, startNanos)) {
       callback.run();
     } else {
-      term.schedule(RETRY_DELAY, this::pollNodes);
+      masterContext.schedule(RETRY_DELAY, this::pollNodes);
     }
   }
 }

@@ -7,8 +7,8 @@ import io.yardmaster.cluster.proto.AdminReply;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OutcomeReply;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.StagedAcknowledgments;
@@ -39,7 +39,7 @@ abstract class ActiveMasterTestBase {
   static final String DATABASE = "freight";
 
   final ManualEventLoop loop = new ManualEventLoop();
-  final Term term = new Term(createEnvironment(), 1, () -> {});
+  final MasterContext masterContext = new MasterContext(createEnvironment(), 1, () -> {});
   long liveId;
   long stagingId;
   private ActiveMaster master;
@@ -48,7 +48,7 @@ abstract class ActiveMasterTestBase {
   @BeforeEach
   void startMaster() {
     appendRecord(JournalRecord.newBuilder().setBeginEpoch(BeginEpoch.newBuilder().setClusterId(1)));
-    master = new ActiveMaster(term);
+    master = new ActiveMaster(masterContext);
     executeCommand(
         Command.newBuilder().setAddNodes(Command.AddNodes.newBuilder().addAddresses("a:1")));
     loop.runFor(Duration.ofSeconds(2));
@@ -78,7 +78,7 @@ abstract class ActiveMasterTestBase {
   }
 
   void restartMaster(Duration uptime) {
-    master = new ActiveMaster(term);
+    master = new ActiveMaster(masterContext);
     loop.runFor(uptime);
   }
 
@@ -128,7 +128,7 @@ abstract class ActiveMasterTestBase {
 
   /** Bypasses the master's checks, as a master of an earlier release would. */
   void appendRecord(JournalRecord.Builder record) {
-    term.propose(record, outcome -> assertThat(outcome.getErrorMessage()).isEmpty());
+    masterContext.propose(record, outcome -> assertThat(outcome.getErrorMessage()).isEmpty());
     loop.runFor(Duration.ZERO);
   }
 
@@ -173,7 +173,7 @@ abstract class ActiveMasterTestBase {
 
   /** Returns a commit into the table that now has the name {@code live}. */
   Commit.Builder createCommit() {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     Table table = image.catalog().getTable(DATABASE, "live");
     Commit.Builder commit = Commit.newBuilder().setTxnId(nextTxnId++).setTableId(table.id());
     commit

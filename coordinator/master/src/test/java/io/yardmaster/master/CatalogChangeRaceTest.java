@@ -232,7 +232,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   private void assertOnlyUnloadedTablesAreDropped() {
     executeCommand(createRename(liveId, "old"));
-    long loaderTxnId = term.getImage().idBlocks().get("c:1").getFirstTxnId();
+    long loaderTxnId = masterContext.getImage().idBlocks().get("c:1").getFirstTxnId();
     for (String name : List.of("live", "unloaded")) {
       Command.Builder creation = defineTable(name);
       creation.getCreateTableBuilder().setLoaderTxnId(loaderTxnId);
@@ -240,14 +240,14 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     }
     executeCommit(createCommit());
     loop.runFor(Duration.ofSeconds(6));
-    assertThat(term.getImage().catalog().findTable(DATABASE, "unloaded")).isPresent();
+    assertThat(masterContext.getImage().catalog().findTable(DATABASE, "unloaded")).isPresent();
 
     executeCommand(
         Command.newBuilder()
             .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")));
     loop.runFor(Duration.ofSeconds(6));
 
-    assertThat(term.getImage().catalog().getDatabase(DATABASE).tableIds())
+    assertThat(masterContext.getImage().catalog().getDatabase(DATABASE).tableIds())
         .containsOnlyKeys("live", "old", "staging");
   }
 
@@ -257,7 +257,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     long partitionId = assertTemporaryPartitionSurvivesClockSkew();
 
     loop.runFor(Duration.ofSeconds(15));
-    assertThat(term.getImage().partitions()).doesNotContainKey(partitionId);
+    assertThat(masterContext.getImage().partitions()).doesNotContainKey(partitionId);
   }
 
   @Test
@@ -281,11 +281,11 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
         .getStagingBuilder()
         .setArea("overwrite")
         .setExpiryTimeMillis(-1)
-        .setTimeoutMillis(term.getImage().supports(Feature.STAGING_TIMEOUTS) ? 60_000 : 0);
+        .setTimeoutMillis(masterContext.getImage().supports(Feature.STAGING_TIMEOUTS) ? 60_000 : 0);
     long partitionId = executeCommand(addition).getPartitionIds(0);
 
     loop.runFor(Duration.ofSeconds(59));
-    assertThat(term.getImage().partitions()).containsKey(partitionId);
+    assertThat(masterContext.getImage().partitions()).containsKey(partitionId);
     return partitionId;
   }
 
@@ -366,7 +366,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
     loop.runFor(Duration.ofSeconds(6));
 
-    assertThat(term.getImage().catalog().findTable(DATABASE, "late")).isEmpty();
+    assertThat(masterContext.getImage().catalog().findTable(DATABASE, "late")).isEmpty();
   }
 
   @ParameterizedTest
@@ -382,8 +382,8 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
                   Command.DropTable.newBuilder().setTableId(tableId).setForceIfUnused(true)));
     }
 
-    assertThat(term.getImage().catalog().recycleBin()).containsOnlyKeys(liveId);
-    assertThat(term.getImage().catalog().tables()).containsOnlyKeys(liveId);
+    assertThat(masterContext.getImage().catalog().recycleBin()).containsOnlyKeys(liveId);
+    assertThat(masterContext.getImage().catalog().tables()).containsOnlyKeys(liveId);
   }
 
   private void renameDatabase(String name, String newName) {

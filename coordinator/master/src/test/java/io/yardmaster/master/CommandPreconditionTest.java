@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.proto.AdminRequest;
-import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -58,7 +58,8 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
     drop.getDropTableBuilder().setTableId(stagingId);
 
     assertThat(executeCommand(drop).getErrorCode()).isEqualTo("CONFLICT");
-    assertThat(term.getImage().catalog().getTable(DATABASE, "live").id()).isEqualTo(stagingId);
+    assertThat(masterContext.getImage().catalog().getTable(DATABASE, "live").id())
+        .isEqualTo(stagingId);
   }
 
   @Test
@@ -98,7 +99,7 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
   void journalsLargeStepsInOneEntry() {
     createPartitions();
     String longName = "n".repeat(300_000);
-    long barrierIndex = term.getImage().journalIndex() + 1;
+    long barrierIndex = masterContext.getImage().journalIndex() + 1;
 
     Outcome outcome =
         executeCommand(
@@ -107,7 +108,7 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
                 .addSteps(createRename(longName, "r")));
 
     assertThat(outcome.getErrorCode()).isEmpty();
-    assertThat(term.getImage().journalIndex()).isEqualTo(barrierIndex + 1);
+    assertThat(masterContext.getImage().journalIndex()).isEqualTo(barrierIndex + 1);
   }
 
   @Test
@@ -182,7 +183,7 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
   }
 
   private List<PartitionIndex.Entry> listPartitions() {
-    return term.getImage().catalog().getTable(liveId).partitions().getEntries();
+    return masterContext.getImage().catalog().getTable(liveId).partitions().getEntries();
   }
 
   /** Returns the outcome of a second attempt that is sent while the first is in flight. */

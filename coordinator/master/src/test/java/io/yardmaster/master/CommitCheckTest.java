@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.LoadFenceLease;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
@@ -150,16 +150,16 @@ class CommitCheckTest extends ActiveMasterTestBase {
     raiseFeatureLevel(3);
     Commit.Builder malformed = createCommit();
     // Replay throws when it reads the label of a transaction with an invalid state.
-    History history = term.getHistory();
+    TransactionStore transactionStore = masterContext.getTransactionStore();
     TransactionStatus invalid =
         TransactionStatus.newBuilder()
             .setTxnId(-1)
             .setStateValue(99)
-            .setDatabaseId(term.getImage().catalog().getDatabase(DATABASE).id())
+            .setDatabaseId(masterContext.getImage().catalog().getDatabase(DATABASE).id())
             .build();
-    history.putDecision(invalid);
-    history.putLabel(malformed.getLabels(0), invalid);
-    history.store().flush(term.getImage().journalIndex());
+    transactionStore.putDecision(invalid);
+    transactionStore.putLabel(malformed.getLabels(0), invalid);
+    transactionStore.store().flush(masterContext.getImage().journalIndex());
 
     assertThat(executeCommit(malformed).getAbortReason()).contains("cannot be replayed");
     assertThat(executeCommit(createCommit()).getState()).isEqualTo(TransactionState.COMMITTED);

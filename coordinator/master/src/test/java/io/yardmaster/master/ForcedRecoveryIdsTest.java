@@ -8,10 +8,10 @@ import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.PendingConfirmation;
-import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.replay.AppliedEntry;
@@ -38,17 +38,19 @@ class ForcedRecoveryIdsTest {
   }
 
   private static void assertForgottenIdsAreSkipped(int featureLevel) {
-    History history = forceRecovery(featureLevel, /* nodeEpoch= */ 1);
+    TransactionStore transactionStore = forceRecovery(featureLevel, /* nodeEpoch= */ 1);
 
-    MetadataImage image = history.image();
+    MetadataImage image = transactionStore.image();
     long forgottenTxnId = 1L << 40;
     assertThat(image.nextId()).isGreaterThan(1L << 32);
     assertThat(image.cluster().getNextTxnId()).isGreaterThan(forgottenTxnId);
     assertThat(image.skipForgottenColumnIds(3)).isGreaterThan(10_000);
     assertThat(image.isIdBlockClosed(forgottenTxnId)).isFalse();
-    assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(100).build()))
+    assertThat(
+            transactionStore.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(100).build()))
         .isFalse();
-    assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(1).build())).isTrue();
+    assertThat(transactionStore.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(1).build()))
+        .isTrue();
   }
 
   @Test
@@ -93,11 +95,11 @@ class ForcedRecoveryIdsTest {
     StubConfirmation confirmation =
         new StubConfirmation(hasOrder, /* hasLossReport= */ false, new CompletableFuture<>());
 
-    History history =
+    TransactionStore transactionStore =
         startMaster(FORCED_TERM, 3, hasForcedNodeEpoch ? FORCED_TERM : 2, confirmation);
 
     assertThat(confirmation.lossReport().isDone()).isEqualTo(expectsLossReport);
-    assertThat(history.image().epoch() == 1).isEqualTo(expectsLossReport);
+    assertThat(transactionStore.image().epoch() == 1).isEqualTo(expectsLossReport);
   }
 
   @Test
@@ -106,11 +108,11 @@ class ForcedRecoveryIdsTest {
         new StubConfirmation(
             /* hasOrder= */ false, /* hasLossReport= */ false, new CompletableFuture<>());
 
-    History history =
+    TransactionStore transactionStore =
         startMaster(FORCED_TERM, 3, Epochs.getNextFenceEpoch(FORCED_TERM), confirmation);
 
     assertThat(confirmation.lossReport()).isDone();
-    assertThat(history.image().epoch()).isEqualTo(1);
+    assertThat(transactionStore.image().epoch()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -120,10 +122,10 @@ class ForcedRecoveryIdsTest {
         new StubConfirmation(
             /* hasOrder= */ false, /* hasLossReport= */ true, new CompletableFuture<>());
 
-    History history = startMaster(raftTerm, 3, /* nodeEpoch= */ 1, confirmation);
+    TransactionStore transactionStore = startMaster(raftTerm, 3, /* nodeEpoch= */ 1, confirmation);
 
     assertThat(confirmation.lossReport()).isDone();
-    assertThat(history.image().epoch()).isEqualTo(1);
+    assertThat(transactionStore.image().epoch()).isEqualTo(1);
   }
 
   private record StubConfirmation(
@@ -143,7 +145,7 @@ class ForcedRecoveryIdsTest {
     }
   }
 
-  private static History forceRecovery(int featureLevel, long nodeEpoch) {
+  private static TransactionStore forceRecovery(int featureLevel, long nodeEpoch) {
     return startMaster(
         FORCED_TERM,
         featureLevel,
@@ -164,7 +166,7 @@ class ForcedRecoveryIdsTest {
   }
 
   /** Starts a master on a journal with one node whose last epoch is 1. */
-  private static History startMaster(
+  private static TransactionStore startMaster(
       long raftTerm, int featureLevel, long nodeEpoch, StubConfirmation confirmation) {
     try (ThreadEventLoop loop = new ThreadEventLoop("test")) {
       MasterEnvironment stubs = StubEnvironment.create(loop);
@@ -200,7 +202,7 @@ class ForcedRecoveryIdsTest {
 
       return stubs
           .stateMachine()
-          .getHistory(
+          .getTransactionStore(
               new LocalMetadataView(stubs.stateMachine(), stubs.journal(), loop)
                   .awaitImage(image -> image.epoch() > 1, Duration.ofSeconds(30))
                   .applyToEither(

@@ -34,7 +34,7 @@ class MasterResourceTest extends ActiveMasterTestBase {
   void closedTermLeavesNoTimer() {
     executeCommit(createPrecommit());
 
-    term.close();
+    masterContext.close();
 
     assertThat(loop.countTimersAfter(Duration.ofDays(2))).isZero();
   }
@@ -62,11 +62,12 @@ class MasterResourceTest extends ActiveMasterTestBase {
 
     loop.runFor(Duration.ofSeconds(6));
 
-    assertThat(term.getAlerts()).anyMatch(alert -> alert.contains("dynamic_partition.prefix"));
+    assertThat(masterContext.getAlerts())
+        .anyMatch(alert -> alert.contains("dynamic_partition.prefix"));
   }
 
   private Command.Builder createLongPrefixChange() {
-    TableDefinition before = term.getImage().catalog().getTable(liveId).definition();
+    TableDefinition before = masterContext.getImage().catalog().getTable(liveId).definition();
     TableDefinition.Builder after =
         before.toBuilder()
             .putProperties("dynamic_partition.time_unit", "DAY")

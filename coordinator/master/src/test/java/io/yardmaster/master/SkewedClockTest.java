@@ -7,7 +7,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.Partitioning;
@@ -120,7 +120,7 @@ class SkewedClockTest extends ActiveMasterTestBase {
     precommit
         .getPartitionsBuilder(0)
         .setPartitionId(
-            term.getImage().catalog().getTable(tableId).getPartition("p1970010100").id());
+            masterContext.getImage().catalog().getTable(tableId).getPartition("p1970010100").id());
     assertThat(executeCommit(precommit).getState()).isEqualTo(TransactionState.PRECOMMITTED);
 
     for (int hour = 1; hour <= 3; hour++) {
@@ -137,7 +137,13 @@ class SkewedClockTest extends ActiveMasterTestBase {
   }
 
   private List<String> listPartitionNames() {
-    return term.getImage().catalog().getTable(DATABASE, "daily").partitions().getEntries().stream()
+    return masterContext
+        .getImage()
+        .catalog()
+        .getTable(DATABASE, "daily")
+        .partitions()
+        .getEntries()
+        .stream()
         .map(entry -> entry.name())
         .toList();
   }

@@ -106,8 +106,8 @@ public enum Feature {
   /** A new user has an id, to which its sessions and incidents belong. */
   ACCOUNT_IDS(3),
 
-  /** A staged pre-commit has a published copy of its writes; see {@link PrecommitBackups}. */
-  PRECOMMIT_BACKUPS(3),
+  /** A staged pre-commit has a published copy of its writes; see {@link PrecommitRedoLogs}. */
+  PRECOMMIT_REDO_LOGS(3),
 
   /** The history has the replicas that are quarantined only because they were corrupt. */
   QUARANTINE_CAUSES(3),

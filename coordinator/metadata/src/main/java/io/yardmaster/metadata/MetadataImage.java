@@ -156,8 +156,8 @@ public record MetadataImage(
 
   /** Returns the table of a partition of this image, even if either is recycled. */
   public Table getTableOf(Partition partition) {
-    return PrecommitBackups.isBackup(partition)
-        ? PrecommitBackups.createTable(partition.layout().getReplicationFactor())
+    return PrecommitRedoLogs.isRedoLog(partition)
+        ? PrecommitRedoLogs.createTable(partition.layout().getReplicationFactor())
         : requireNonNull(catalog.tables().get(partition.tableId()));
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable; loads leave it the same object.
  *
  * <p>A replica is addressed by its <i>slot</i>. Bucket {@code b} has the slots from {@code
- * getFirstSlot(b)} up to, and excluding, {@code getEndSlot(b)}.
+ * getFirstReplicaIndex(b)} up to, and excluding, {@code getEndSlot(b)}.
  */
 public final class TabletLayout {
   /** The most buckets that a new partition can have. */
@@ -102,7 +102,7 @@ public final class TabletLayout {
     return tabletIds[bucket];
   }
 
-  public int getFirstSlot(int bucket) {
+  public int getFirstReplicaIndex(int bucket) {
     return firstSlots[bucket];
   }
 
@@ -154,7 +154,7 @@ public final class TabletLayout {
 
   /** Returns the slot of the bucket's replica on {@code nodeId}, or -1. */
   public int findSlot(int bucket, long nodeId) {
-    for (int slot = getFirstSlot(bucket); slot < getEndSlot(bucket); slot++) {
+    for (int slot = getFirstReplicaIndex(bucket); slot < getEndSlot(bucket); slot++) {
       if (nodeIds[slot] == nodeId) {
         return slot;
       }
@@ -169,7 +169,7 @@ public final class TabletLayout {
   public Tablet getTablet(int bucket) {
     return new Tablet(
         tabletIds[bucket],
-        IntStream.range(getFirstSlot(bucket), getEndSlot(bucket))
+        IntStream.range(getFirstReplicaIndex(bucket), getEndSlot(bucket))
             .mapToObj(slot -> new Replica(replicaIds[slot], nodeIds[slot], states[slot]))
             .toList());
   }
@@ -199,7 +199,7 @@ public final class TabletLayout {
 
   private int countVoters(int bucket, IntPredicate slotTest) {
     int count = 0;
-    for (int slot = getFirstSlot(bucket); slot < getEndSlot(bucket); slot++) {
+    for (int slot = getFirstReplicaIndex(bucket); slot < getEndSlot(bucket); slot++) {
       if (isVoting(slot) && slotTest.test(slot)) {
         count++;
       }

@@ -14,10 +14,10 @@ public enum IoThread {
   /** Also the event loop of loads. */
   INGEST,
   /**
-   * One of a few threads for writes and orders to storage nodes. A transaction can make hundreds of
-   * these calls, whose system calls would hold up its event loop.
+   * One of a few threads for writes and commands to storage nodes. A transaction can make hundreds
+   * of these calls, whose system calls would hold up its event loop.
    */
-  NODE_ORDERS,
+  NODE_COMMANDS,
 
   /** Only heartbeats to storage nodes. */
   HEARTBEAT

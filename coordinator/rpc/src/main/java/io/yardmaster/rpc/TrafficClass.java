@@ -8,8 +8,8 @@ public enum TrafficClass {
   HEARTBEAT(IoThread.HEARTBEAT),
   /** Padded probes, which would block the heartbeats on a link that loses large packets. */
   PROBE(IoThread.HEARTBEAT),
-  ORDER(IoThread.NODE_ORDERS),
-  WRITE(IoThread.NODE_ORDERS),
+  COMMAND(IoThread.NODE_COMMANDS),
+  WRITE(IoThread.NODE_COMMANDS),
   QUERY(IoThread.SHARED);
 
   private final IoThread thread;

@@ -21,8 +21,8 @@ import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterEnvironment;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.planner.QueryPlanner;
@@ -206,7 +206,9 @@ public final class Coordinator implements AutoCloseable {
     Budget planCacheMemory = admission.getMemory(MemoryShare.PLAN_CACHE);
     planCacheMemory.reserve(planCacheMemory.getLimit());
     QueryPlanner planner = new QueryPlanner(parser, planCacheMemory.getLimit(), registry);
-    cluster.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
+    cluster
+        .changes()
+        .addListener(new PublishLatencyListener(admission.getScanConcurrencyLimiter()));
     QueryExecutor executor =
         new DistributedQueryExecutor(
             cluster,

@@ -97,7 +97,7 @@ final class StatementDispatcher {
       return queries.sendResult(context, planQuery(context), sink);
     }
     return context
-        .getTreeMemory()
+        .getParseTreeMemory()
         .runReserved(
             ResourceGroup.RETAINED_PARSE_TREES,
             context.getText(),
@@ -106,7 +106,7 @@ final class StatementDispatcher {
 
   private QueryPlan planQuery(StatementContext context) {
     return context
-        .getTreeMemory()
+        .getParseTreeMemory()
         .runReserved(
             ResourceGroup.PARSE_TREES, context.getText(), () -> queries.planStatement(context));
   }
@@ -146,7 +146,7 @@ final class StatementDispatcher {
   List<ResultColumn> describeStatement(StatementContext context) {
     if (!context.getText().isQuery()) {
       context
-          .getTreeMemory()
+          .getParseTreeMemory()
           .runReserved(
               ResourceGroup.PARSE_TREES,
               context.getText(),

@@ -142,7 +142,7 @@ public final class Simulation {
   private void replaceDisksUnderPrecommits() {
     List<NodeHost> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, scheduler.getRandom());
-    boolean hasBackups = cluster.getCommittedImage().supports(Feature.PRECOMMIT_BACKUPS);
+    boolean hasBackups = cluster.getCommittedImage().supports(Feature.PRECOMMIT_REDO_LOGS);
     runRequests(workload::precommitLoads);
     for (NodeHost node : nodes) {
       scheduler.traceEvent("replacing the disk of", node);

@@ -81,7 +81,7 @@ public final class AdoptionPlanner {
       checkFence(probe);
       Map<Long, List<StoredReplica>> replicas =
           new ReplicaLister(tier, listed).listReplicas(probe.nodes());
-      BackupAdopter backups = BackupAdopter.extractBackups(replicas);
+      RedoLogAdopter redoLogs = RedoLogAdopter.extractRedoLogs(replicas);
       MetadataImage manifest =
           removeInferredKeys(
               NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas);
@@ -140,7 +140,7 @@ public final class AdoptionPlanner {
               .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
       return new AdoptionPlan(
           reader.readDigest(),
-          backups.addBackups(image),
+          redoLogs.addRedoLogs(image),
           target,
           labelCount,
           findings.stream().distinct().sorted(Comparator.comparing(Finding::kind)).toList());

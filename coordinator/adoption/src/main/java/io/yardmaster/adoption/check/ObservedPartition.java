@@ -162,7 +162,7 @@ public record ObservedPartition(
     TabletLayout layout = partition.layout();
     int voterCount = 0;
     int failingCount = 0;
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       if (layout.isVoting(slot)) {
         voterCount++;
         failingCount += findReplica(bucket, slot).filter(test.negate()).isPresent() ? 1 : 0;

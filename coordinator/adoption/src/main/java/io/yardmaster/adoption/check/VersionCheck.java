@@ -76,7 +76,7 @@ record VersionCheck(
   private void reportLaggingReplicas(int bucket) {
     TabletLayout layout = observed.partition().layout();
     long visibleVersion = observed.partition().getVisibleTabletVersion(bucket);
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       long version =
           observed
               .findReplica(bucket, slot)

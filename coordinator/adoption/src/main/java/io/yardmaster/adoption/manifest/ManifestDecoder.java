@@ -29,7 +29,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionStatistics;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -39,7 +39,7 @@ import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
-import io.yardmaster.metadata.proto.PrecommitBackup;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -328,13 +328,13 @@ final class ManifestDecoder {
         formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
         "backup_partition_id needs format_version=%d",
         ManifestLine.LATEST_FORMAT_VERSION);
-    int index = PrecommitBackups.findIndex(cluster, line.txnId());
+    int index = PrecommitRedoLogs.findIndex(cluster, line.txnId());
     checkValid(index < 0, "txn_id=%d is listed twice", line.txnId());
     cluster =
         cluster.toBuilder()
-            .addPrecommitBackups(
+            .addPrecommitRedoLogs(
                 -index - 1,
-                PrecommitBackup.newBuilder()
+                PrecommitRedoLog.newBuilder()
                     .setTxnId(line.txnId())
                     .setPartitionId(checkId("backup_partition_id", line.backupPartitionId())))
             .build();

@@ -17,7 +17,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -64,7 +64,7 @@ record ManifestEncoder(MetadataImage image) {
         image.catalog().databases().values().stream().flatMap(this::encodeDatabase),
         image.catalog().tables().values().stream().map(this::encodeTable),
         image.partitions().values().stream()
-            .filter(partition -> !PrecommitBackups.isBackup(partition))
+            .filter(partition -> !PrecommitRedoLogs.isRedoLog(partition))
             .map(this::encodePartition),
         image.unfinishedTransactions().values().stream()
             .filter(
@@ -185,7 +185,7 @@ record ManifestEncoder(MetadataImage image) {
                         write.getPartitionId(), write.getVersion(), write.getBucketsList()))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
-        PrecommitBackups.findBackup(image, status.getTxnId()).map(Partition::id).orElse(0L),
+        PrecommitRedoLogs.findRedoLog(image, status.getTxnId()).map(Partition::id).orElse(0L),
         transaction.getPrecommitTxnIdsList(),
         isLatestFormat() ? transaction.getDatabaseName() : "",
         isLatestFormat() ? transaction.getTableName() : "");

@@ -33,7 +33,7 @@ public record StorageTier(StorageClient client, Progress progress) {
   public NodeInfo fetchNodeInfo(String address) {
     Request probe =
         Request.newBuilder().setHeartbeat(HeartbeatRequest.getDefaultInstance()).build();
-    return awaitReply(address, client.call(address, TrafficClass.ORDER, probe, PROBE_TIMEOUT))
+    return awaitReply(address, client.call(address, TrafficClass.COMMAND, probe, PROBE_TIMEOUT))
         .getHeartbeat()
         .getNodeInfo();
   }
@@ -51,7 +51,7 @@ public record StorageTier(StorageClient client, Progress progress) {
     Reply reply =
         awaitReply(
             node.address(),
-            client.call(node.address(), TrafficClass.ORDER, request.build(), timeout));
+            client.call(node.address(), TrafficClass.COMMAND, request.build(), timeout));
     if (reply.getStatus() != Status.OK) {
       throw new YardmasterException(
           ErrorCode.UNAVAILABLE,

@@ -11,8 +11,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
-import io.yardmaster.metadata.history.LoadPresence;
+import io.yardmaster.metadata.history.LabelRowState;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.proto.ImportStep;
@@ -76,8 +76,8 @@ class ManifestRoundTripTest {
           "UnfinishedTransaction.staged",
           // The manifest has only the id of a backup, and an adoption builds the rest from the
           // nodes.
-          "ClusterState.precommit_backups",
-          "ImageEntry.precommit_backup",
+          "ClusterState.precommit_redo_logs",
+          "ImageEntry.precommit_redo_log",
           // An adoption assumes the worst case.
           "PartitionWrite.sum_bound",
           "PartitionWrite.deletes_keys",
@@ -154,21 +154,22 @@ class ManifestRoundTripTest {
           Iterables.concat(List.of(label.getTableId()), label.getReplacedTableIdsList())) {
         if (!label.getPossiblyRemoved()
             && target.getImage().catalog().tables().containsKey(tableId)
-            && target.getHistory().getTransaction(label.getTxnId()).getState()
+            && target.getTransactionStore().getTransaction(label.getTxnId()).getState()
                 != TransactionState.PRECOMMITTED
-            && getPresence(target.getHistory(), label, tableId) == LoadPresence.PRESENT) {
-          assertThat(getPresence(source.getHistory(), label, tableId))
+            && getPresence(target.getTransactionStore(), label, tableId) == LabelRowState.PRESENT) {
+          assertThat(getPresence(source.getTransactionStore(), label, tableId))
               .as("%s, tableId=%d, %s", description, tableId, label)
-              .isEqualTo(LoadPresence.PRESENT);
+              .isEqualTo(LabelRowState.PRESENT);
         }
       }
     }
   }
 
-  private static LoadPresence getPresence(History history, ExportedLabel label, long tableId) {
-    return history.getLoadPresence(
-        history.getTransaction(label.getTxnId()),
-        requireNonNull(history.image().catalog().tables().get(tableId)));
+  private static LabelRowState getPresence(
+      TransactionStore transactionStore, ExportedLabel label, long tableId) {
+    return transactionStore.getLabelRowState(
+        transactionStore.getTransaction(label.getTxnId()),
+        requireNonNull(transactionStore.image().catalog().tables().get(tableId)));
   }
 
   private Path exportManifest(MetadataGenerator source) throws IOException {
@@ -194,7 +195,8 @@ class ManifestRoundTripTest {
       applyStep(
           target,
           step.setFinish(
-              ImportStep.Finish.newBuilder().addChunkHashes(History.hashImageChunk(chunk))));
+              ImportStep.Finish.newBuilder()
+                  .addChunkHashes(TransactionStore.hashImageChunk(chunk))));
     }
     return target;
   }

@@ -11,8 +11,8 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.MemoryStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Account;
@@ -100,14 +100,14 @@ final class MetadataGenerator {
     return image;
   }
 
-  History getHistory() {
-    return new History(new VersionedStore(store, image.journalIndex()), image);
+  TransactionStore getTransactionStore() {
+    return new TransactionStore(new VersionedStore(store, image.journalIndex()), image);
   }
 
   List<ExportedLabel> listLabels() {
-    History history = getHistory();
+    TransactionStore transactionStore = getTransactionStore();
     return image.catalog().databases().keySet().stream()
-        .flatMap(id -> ExportService.readLabelPage(history, id, "").stream())
+        .flatMap(id -> ExportService.readLabelPage(transactionStore, id, "").stream())
         .toList();
   }
 

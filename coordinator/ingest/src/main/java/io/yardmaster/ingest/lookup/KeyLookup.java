@@ -98,7 +98,7 @@ public record KeyLookup(
   /** Rejects each selected row that would make its stored row too large to read. */
   public void rejectOversizedRows(
       RowSizeRule rule,
-      EnlargedRows enlargedRows,
+      RowSizeTracker rowSizeTracker,
       List<String> partitionNames,
       Batch rows,
       RowSelection selection,
@@ -110,7 +110,7 @@ public record KeyLookup(
     try (StoredRows stored = new StoredRows(rule.table(), memory)) {
       readUnroutedRows(
           stored, rule, partitionNames, rows.retainRows(largeRows::get), deadlineNanos);
-      rule.rejectRows(rows, largeRows, stored, enlargedRows, selection);
+      rule.rejectRows(rows, largeRows, stored, rowSizeTracker, selection);
     }
   }
 

@@ -100,13 +100,13 @@ public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringCo
 
   /**
    * Rejects each of {@code largeRows} that could exceed the limit together with its stored row and
-   * the load's earlier rows. Adds the others to {@code enlargedRows}.
+   * the load's earlier rows. Adds the others to {@code rowSizeTracker}.
    */
   void rejectRows(
       Batch rows,
       BitSet largeRows,
       StoredRows stored,
-      EnlargedRows enlargedRows,
+      RowSizeTracker rowSizeTracker,
       RowSelection selection) {
     long[] keyHashes = RowHashes.hashRows(rows, table.definition().getKeyColumnCount());
     List<Column> readColumns = getReadColumns();
@@ -116,7 +116,7 @@ public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringCo
       if (schema.partial() && deleteMarker.isSet(rows, row)) {
         continue;
       }
-      EnlargedRow.Builder enlarged = enlargedRows.getRow(keyHashes[row]).toBuilder();
+      EnlargedRow.Builder enlarged = rowSizeTracker.getRow(keyHashes[row]).toBuilder();
       long byteCount = 0;
       for (Column column : stringColumns) {
         int readIndex = readColumns.indexOf(column);
@@ -141,7 +141,7 @@ public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringCo
             "with the stored values of its key, the row's strings would have %d bytes, expected at most %d"
                 .formatted(byteCount, MAX_CHECKED_BYTES));
       } else {
-        enlargedRows.putRow(enlarged.setStringBytes((int) byteCount).build());
+        rowSizeTracker.putRow(enlarged.setStringBytes((int) byteCount).build());
       }
     }
   }

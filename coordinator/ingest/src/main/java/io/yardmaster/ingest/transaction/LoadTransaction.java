@@ -8,7 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -48,7 +48,7 @@ public final class LoadTransaction {
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
-  private final @Nullable PrecommitBackupWriter backup;
+  private final @Nullable PrecommitRedoLogWriter redoLog;
   private WriteEffects effects = WriteEffects.NONE;
   private int chunkCount;
   private boolean ended;
@@ -68,11 +68,11 @@ public final class LoadTransaction {
             .addAllColumns(schema.columns())
             .setPartial(schema.partial())
             .build();
-    backup =
-        twoPhase && PrecommitBackups.areEnabled(context.getImage())
-            ? new PrecommitBackupWriter(context, requestTemplate)
+    redoLog =
+        twoPhase && PrecommitRedoLogs.areEnabled(context.getImage())
+            ? new PrecommitRedoLogWriter(context, requestTemplate)
             : null;
-    writer = new ReplicaWriter(context, requestTemplate, backup);
+    writer = new ReplicaWriter(context, requestTemplate, redoLog);
   }
 
   /** Can be called on any thread. */
@@ -116,11 +116,11 @@ public final class LoadTransaction {
   /** Writes a chunk other than the last. */
   CompletableFuture<Void> writeChunk(Chunk chunk, long deadlineNanos) {
     CompletableFuture<Void> write = sendChunk(chunk, /* last= */ false, deadlineNanos);
-    PrecommitBackupWriter backupWriter = backup;
+    PrecommitRedoLogWriter redoLogWriter = redoLog;
     return abortOnFailure(
-        backupWriter == null
+        redoLogWriter == null
             ? write
-            : write.thenCompose(_ -> backupWriter.writeItems(deadlineNanos)));
+            : write.thenCompose(_ -> redoLogWriter.writeItems(deadlineNanos)));
   }
 
   /** Writes the last chunk and commits. */
@@ -139,8 +139,8 @@ public final class LoadTransaction {
     }
     ended = true;
     writer.close();
-    if (backup != null) {
-      backup.abort(reason);
+    if (redoLog != null) {
+      redoLog.abort(reason);
     }
     if (!writer.getNodeIds().isEmpty()) {
       sendAbort(reason);
@@ -228,19 +228,21 @@ public final class LoadTransaction {
         .thenApplyAsync(image -> image, context.loop());
   }
 
-  /** A refusal of the backup's commit has the same causes and remedies as one of {@code commit}. */
+  /**
+   * A refusal of the redo log's commit has the same causes and remedies as one of {@code commit}.
+   */
   private CompletableFuture<CommitDecision> backUpAndCommit(Commit commit, long deadlineNanos) {
-    if (backup == null) {
+    if (redoLog == null) {
       return sendCommit(commit, deadlineNanos);
     }
-    return backup
+    return redoLog
         .commitItems(deadlineNanos)
         .thenCompose(
             refusal -> {
               if (refusal.isEmpty()) {
                 return sendCommit(commit, deadlineNanos);
               }
-              abort("the commit of its backup was refused");
+              abort("the commit of its redo log was refused");
               return CompletableFuture.completedFuture(refusal.get());
             });
   }

@@ -55,7 +55,7 @@ final class ReplicaWriter {
 
   private final TransactionContext context;
   private final WriteRowsRequest requestTemplate;
-  private final @Nullable PrecommitBackupWriter backup;
+  private final @Nullable PrecommitRedoLogWriter redoLog;
 
   /** The written tablets, by partition id and bucket. */
   private final SortedMap<Long, SortedMap<Integer, TabletWrite>> tabletsByPartition =
@@ -76,14 +76,14 @@ final class ReplicaWriter {
   private boolean sealed;
   private long backgroundBytes;
 
-  /** {@code backup} gets every item, including the empty ones, which also take a sequence (W1). */
+  /** {@code redoLog} gets every item, including the empty ones, which also take a sequence (W1). */
   ReplicaWriter(
       TransactionContext context,
       WriteRowsRequest requestTemplate,
-      @Nullable PrecommitBackupWriter backup) {
+      @Nullable PrecommitRedoLogWriter redoLog) {
     this.context = context;
     this.requestTemplate = requestTemplate;
-    this.backup = backup;
+    this.redoLog = redoLog;
     keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
     pinNanos = context.loop().nanoTime();
     timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
@@ -182,7 +182,9 @@ final class ReplicaWriter {
         (partitionId, partitionTablets) -> {
           TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
           for (int bucket : partitionTablets.keySet()) {
-            for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+            for (int slot = layout.getFirstReplicaIndex(bucket);
+                slot < layout.getEndSlot(bucket);
+                slot++) {
               if (listedNodeIds.contains(layout.getNodeId(slot))
                   && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
                 evidence.addExcludedReplicaIds(layout.getReplicaId(slot));
@@ -261,8 +263,8 @@ final class ReplicaWriter {
       if (item == null) {
         continue;
       }
-      if (backup != null) {
-        backup.addItem(tablet.getPartitionId(), tablet.getLayout(), item.build());
+      if (redoLog != null) {
+        redoLog.addItem(tablet.getPartitionId(), tablet.getLayout(), item.build());
       }
       for (ReplicaWrite replica : tablet.getReplicas()) {
         if (replica.failure == null) {

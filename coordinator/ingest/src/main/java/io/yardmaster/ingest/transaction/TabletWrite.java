@@ -59,7 +59,7 @@ final class TabletWrite {
     this.bucket = bucket;
     partitionId = partition.id();
     layout = partition.layout();
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       ReplicaWrite replica =
           new ReplicaWrite(
               partitionId,
@@ -83,10 +83,10 @@ final class TabletWrite {
 
   /** Returns whether every replica is written, and a majority is left if one of them moves. */
   boolean survivesMove() {
-    int firstSlot = layout.getFirstSlot(bucket);
-    return IntStream.range(firstSlot, layout.getEndSlot(bucket))
+    int firstReplicaIndex = layout.getFirstReplicaIndex(bucket);
+    return IntStream.range(firstReplicaIndex, layout.getEndSlot(bucket))
             .allMatch(slot -> testSlot(slot, replica -> replica.failure == null))
-        && layout.hasMajority(bucket, slot -> slot != firstSlot);
+        && layout.hasMajority(bucket, slot -> slot != firstReplicaIndex);
   }
 
   long getPartitionId() {

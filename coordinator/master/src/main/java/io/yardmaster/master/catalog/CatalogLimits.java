@@ -2,10 +2,10 @@ package io.yardmaster.master.catalog;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -39,7 +39,7 @@ final class CatalogLimits {
   /** What a command in flight adds; {@code replicaCounts} is by node id. */
   record Reservation(Long2IntMap replicaCounts, long byteCount) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final long maxReplicasPerNode;
@@ -51,12 +51,12 @@ final class CatalogLimits {
 
   private boolean areTotalsExact;
 
-  CatalogLimits(Term term, NodeMonitor nodes, ReplicaPlacer placer) {
-    this.term = term;
+  CatalogLimits(MasterContext masterContext, NodeMonitor nodes, ReplicaPlacer placer) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.placer = placer;
-    maxReplicasPerNode = term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
-    maxCatalogBytes = term.getSetting(MasterSettings.MAX_CATALOG_BYTES);
+    maxReplicasPerNode = masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
+    maxCatalogBytes = masterContext.getSetting(MasterSettings.MAX_CATALOG_BYTES);
     // The first command that adds anything causes the count, so a failover does not wait for it.
     catalogBytes = maxCatalogBytes;
   }
@@ -83,7 +83,7 @@ final class CatalogLimits {
 
   /** Refuses a statement that is too large for any placement, before the work of placing it. */
   void checkStatementSize(long replicaCount) {
-    int nodeCount = term.getImage().nodes().size();
+    int nodeCount = masterContext.getImage().nodes().size();
     if (replicaCount
         > Math.min(MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode * Math.max(1, nodeCount))) {
       throw new YardmasterException(
@@ -105,7 +105,7 @@ final class CatalogLimits {
   }
 
   private void countTotals() {
-    catalogBytes = CatalogSize.estimateTotalBytes(term.getImage());
+    catalogBytes = CatalogSize.estimateTotalBytes(masterContext.getImage());
     placer.resetReplicaCounts();
     reservations.forEach(this::addToTotals);
     areTotalsExact = true;
@@ -158,7 +158,7 @@ final class CatalogLimits {
   /** A bin that is not full accepts an object of any size, so no table is too large to recover. */
   private void checkRecycleBin(MetadataImage image) {
     CatalogSize size = CatalogSize.measureRecycleBin(image);
-    int maxPercent = term.getSetting(MasterSettings.MAX_RECYCLE_BIN_PERCENT);
+    int maxPercent = masterContext.getSetting(MasterSettings.MAX_RECYCLE_BIN_PERCENT);
     long replicasPerNode = size.replicaCount() / Math.max(1, image.nodes().size());
     if (100 * replicasPerNode / maxReplicasPerNode >= maxPercent
         || 100 * size.byteCount() / maxCatalogBytes >= maxPercent) {

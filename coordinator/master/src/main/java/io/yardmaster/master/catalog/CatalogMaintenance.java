@@ -2,9 +2,9 @@ package io.yardmaster.master.catalog;
 
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.CoordinatorMonitor;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
@@ -39,7 +39,7 @@ public final class CatalogMaintenance {
   /** The commands that {@code table} needs, and why others could not be planned. */
   private record Plan(Table table, List<Command> commands, Optional<String> failure) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final CommandExecutor commands;
   private final CoordinatorMonitor coordinators;
   private final Duration retention;
@@ -51,53 +51,55 @@ public final class CatalogMaintenance {
   /** Likewise for temporary partitions. Only the background thread uses it. */
   private final Map<Long, Long> firstSeenNanosByPartitionId = new ConcurrentHashMap<>();
 
-  public CatalogMaintenance(Term term, CommandExecutor commands, CoordinatorMonitor coordinators) {
-    this.term = term;
+  public CatalogMaintenance(
+      MasterContext masterContext, CommandExecutor commands, CoordinatorMonitor coordinators) {
+    this.masterContext = masterContext;
     this.commands = commands;
     this.coordinators = coordinators;
-    zone = term.getSetting(CoordinatorSettings.TIME_ZONE);
-    retention = term.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
+    zone = masterContext.getSetting(CoordinatorSettings.TIME_ZONE);
+    retention = masterContext.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
   }
 
   public void start() {
-    term.schedule(INTERVAL, this::purgeExpiredObjects);
+    masterContext.schedule(INTERVAL, this::purgeExpiredObjects);
     schedulePartitionUpdate();
   }
 
   private void purgeExpiredObjects() {
-    Collection<RecycledObject> objects = term.getImage().catalog().recycleBin().values();
+    Collection<RecycledObject> objects = masterContext.getImage().catalog().recycleBin().values();
     firstSeenNanos.keySet().retainAll(new HashSet<>(objects));
     purgeNextObject(objects.stream().filter(this::hasExpired).toList().iterator());
   }
 
   private boolean hasExpired(RecycledObject object) {
-    return term.hasElapsed(retention, firstSeenNanos.computeIfAbsent(object, _ -> term.nanoTime()));
+    return masterContext.hasElapsed(
+        retention, firstSeenNanos.computeIfAbsent(object, _ -> masterContext.nanoTime()));
   }
 
   /** One record at a time, so that commits do not wait behind a whole bin that expires at once. */
   private void purgeNextObject(Iterator<RecycledObject> objects) {
     if (objects.hasNext()) {
-      term.propose(
+      masterContext.propose(
           JournalRecord.newBuilder().setPurge(objects.next()), _ -> purgeNextObject(objects));
     } else {
-      term.schedule(INTERVAL, this::purgeExpiredObjects);
+      masterContext.schedule(INTERVAL, this::purgeExpiredObjects);
     }
   }
 
   private void schedulePartitionUpdate() {
-    term.schedule(INTERVAL, () -> updateTablesFrom(Long.MIN_VALUE));
+    masterContext.schedule(INTERVAL, () -> updateTablesFrom(Long.MIN_VALUE));
   }
 
   /** One table at a time, so that the heap never holds the missing partitions of all tables. */
   private void updateTablesFrom(long firstTableId) {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     // The master's clock alone could expire partitions early.
     Optional<Instant> now = coordinators.findMajorityTime();
     if (now.isEmpty()) {
       schedulePartitionUpdate();
       return;
     }
-    term.computeInBackground(
+    masterContext.computeInBackground(
         () -> findNextPlan(image, firstTableId, now.get()),
         plan -> plan.ifPresentOrElse(this::executePlan, this::schedulePartitionUpdate));
   }
@@ -143,9 +145,10 @@ public final class CatalogMaintenance {
   private boolean isAbandoned(Table table, MetadataImage image) {
     return table.awaitsFirstLoad()
         && (!image.isIdBlockOpen(table.events().getLoaderTxnId())
-            || term.getEnvironment()
+            || masterContext
+                    .getEnvironment()
                     .stateMachine()
-                    .getHistory(image)
+                    .getTransactionStore(image)
                     .getTransaction(table.events().getLoaderTxnId())
                     .getState()
                 == TransactionState.ABORTED)
@@ -154,7 +157,7 @@ public final class CatalogMaintenance {
   }
 
   private Duration measureAge(long partitionId) {
-    long nowNanos = term.nanoTime();
+    long nowNanos = masterContext.nanoTime();
     return Duration.ofNanos(
         nowNanos - firstSeenNanosByPartitionId.computeIfAbsent(partitionId, _ -> nowNanos));
   }
@@ -186,7 +189,8 @@ public final class CatalogMaintenance {
 
   private void executeNextCommand(Table table, Iterator<Command> planned) {
     boolean isPlanCurrent =
-        term.getImage()
+        masterContext
+            .getImage()
             .catalog()
             .findTable(table.id())
             .filter(current -> current.definition().equals(table.definition()))
@@ -198,7 +202,7 @@ public final class CatalogMaintenance {
     commands.executeCommand(
         CommandRecord.newBuilder().setCommand(planned.next()).build(),
         outcome -> {
-          if (!Term.isAccepted(outcome)) {
+          if (!MasterContext.isAccepted(outcome)) {
             raiseAlert(table, outcome.getErrorMessage());
           }
           executeNextCommand(table, planned);
@@ -207,7 +211,7 @@ public final class CatalogMaintenance {
 
   /** The alert ends with any change to the table, and returns if the failure does. */
   private void raiseAlert(Table table, String message) {
-    term.raiseAlert(
+    masterContext.raiseAlert(
         "dynamic partitions " + table.id(),
         image -> image.catalog().findTable(table.id()).equals(Optional.of(table)),
         "Cannot update the dynamic partitions of table '%s': %s".formatted(table.name(), message));

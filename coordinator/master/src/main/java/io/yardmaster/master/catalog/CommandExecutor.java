@@ -5,11 +5,11 @@ import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.CatalogConflicts;
 import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.metadata.Catalog;
@@ -42,38 +42,38 @@ import java.util.stream.Stream;
 public final class CommandExecutor {
   private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final CoordinatorMonitor coordinators;
   private final ReplicaPlacer placer;
   private final ReplicaCreator replicaCreator;
-  private final PrecommitBackupCleaner backupCleaner;
+  private final PrecommitRedoLogCleaner redoLogCleaner;
   private final TransactionManager transactions;
   private final CatalogLimits limits;
 
   public CommandExecutor(
-      Term term,
+      MasterContext masterContext,
       NodeMonitor nodes,
       CoordinatorMonitor coordinators,
       ReplicaPlacer placer,
       ReplicaCreator replicaCreator,
-      PrecommitBackupCleaner backupCleaner,
+      PrecommitRedoLogCleaner redoLogCleaner,
       TransactionManager transactions) {
-    this.term = term;
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.coordinators = coordinators;
     this.placer = placer;
     this.replicaCreator = replicaCreator;
-    this.backupCleaner = backupCleaner;
+    this.redoLogCleaner = redoLogCleaner;
     this.transactions = transactions;
-    limits = new CatalogLimits(term, nodes, placer);
+    limits = new CatalogLimits(masterContext, nodes, placer);
   }
 
   /** Finishes the partitions that an earlier master left half created. */
   public void start() {
-    backupCleaner.start();
-    MetadataImage image = term.getImage();
-    term.computeInBackground(
+    redoLogCleaner.start();
+    MetadataImage image = masterContext.getImage();
+    masterContext.computeInBackground(
         () ->
             image.partitions().values().stream()
                 .filter(partition -> !partition.created())
@@ -85,7 +85,7 @@ public final class CommandExecutor {
   public void executeCommand(CommandRecord request, Consumer<Outcome> callback) {
     Command command = request.getCommand();
     if (awaitsHeartbeats(command)) {
-      term.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
+      masterContext.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
       return;
     }
     transactions.orderCommand(
@@ -128,13 +128,13 @@ public final class CommandExecutor {
                       .setErrorMessage(e.getMessage())
                       .build()));
     }
-    term.proposeTogether(
+    masterContext.proposeTogether(
         records.stream().map(CommandExecutor::toJournalRecord).toList(),
         outcomes -> {
           Outcome outcome = mergeOutcomes(outcomes);
           nodes.updateNodes();
           replicaCreator.createReplicas(outcome.getPartitionIdsList());
-          outcome.getPartitionIdsList().forEach(backupCleaner::trackPartition);
+          outcome.getPartitionIdsList().forEach(redoLogCleaner::trackPartition);
           prepared.reservations.forEach(limits::releaseReservation);
           callback.accept(outcome);
         });
@@ -143,7 +143,7 @@ public final class CommandExecutor {
   /** The records of one request, each checked against the result of the earlier ones. */
   private final class PreparedCommands {
     private final List<CatalogLimits.Reservation> reservations = new ArrayList<>();
-    private MetadataImage image = term.getImage();
+    private MetadataImage image = masterContext.getImage();
     private int byteCount;
 
     List<CommandRecord> prepareRequest(CommandRecord request) {
@@ -155,7 +155,10 @@ public final class CommandExecutor {
       }
       List<CommandRecord> records = new ArrayList<>();
       // No other command is in flight beside steps, so an earlier attempt is in the history.
-      if (term.getHistory().findCommandOutcome(request.getRequestId()).isEmpty()) {
+      if (masterContext
+          .getTransactionStore()
+          .findCommandOutcome(request.getRequestId())
+          .isEmpty()) {
         for (Command step : request.getCommand().getStepsList()) {
           try {
             records.add(prepareCommand(step));
@@ -189,23 +192,23 @@ public final class CommandExecutor {
               .build();
       byteCount += record.getSerializedSize();
       CatalogLimits.checkRecordSize(byteCount);
-      AppliedEntry preview = term.previewRecord(toJournalRecord(record), image);
+      AppliedEntry preview = masterContext.previewRecord(toJournalRecord(record), image);
       Outcome expectedOutcome = preview.outcomes().getFirst();
-      if (!Term.isAccepted(expectedOutcome)) {
+      if (!MasterContext.isAccepted(expectedOutcome)) {
         // After the records in flight, replay might accept the command, whose size is unchecked.
         throw new YardmasterException(
             ErrorCode.valueOf(expectedOutcome.getErrorCode()), expectedOutcome.getErrorMessage());
       }
       if (command.hasRecover()
-          && JournalReplay.isAmbiguous(term.getHistory(), command.getRecover())) {
+          && JournalReplay.isAmbiguous(masterContext.getTransactionStore(), command.getRecover())) {
         throw new YardmasterException(
             ErrorCode.INVALID_ARGUMENT,
             "Several objects named '%s' were dropped together. Add the id from SHOW CATALOG RECYCLE BIN after the name"
                 .formatted(command.getRecover().getName()));
       }
       CatalogConflicts.checkKeptPartitions(requested, image);
-      // A backup is part of a load, which a full catalog does not refuse.
-      if (!command.hasCreatePrecommitBackup()) {
+      // A redo log is part of a load, which a full catalog does not refuse.
+      if (!command.hasCreatePrecommitRedoLog()) {
         CatalogConflicts.checkPrecommits(image, preview.image());
         CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
         DecommissionCheck.checkRemainingNodes(command, preview.image(), nodes);
@@ -233,7 +236,7 @@ public final class CommandExecutor {
     Outcome.Builder result = outcomes.getLast().toBuilder();
     for (Outcome step : outcomes.subList(0, outcomes.size() - 1)) {
       result.addAllPartitionIds(step.getPartitionIdsList());
-      if (!Term.isAccepted(step)) {
+      if (!MasterContext.isAccepted(step)) {
         result
             .setErrorCode(ErrorCode.OUTCOME_UNKNOWN.name())
             .setErrorMessage("The statement was applied only in part: " + step.getErrorMessage());
@@ -254,7 +257,7 @@ public final class CommandExecutor {
     } else if (command.getAddPartitions().getSkipExisting()) {
       Command.AddPartitions addition = command.getAddPartitions();
       PartitionIndex existing =
-          term.getImage().catalog().getTable(addition.getTableId()).partitions();
+          masterContext.getImage().catalog().getTable(addition.getTableId()).partitions();
       result
           .getAddPartitionsBuilder()
           .clearPartitions()
@@ -267,7 +270,7 @@ public final class CommandExecutor {
     Instant now =
         coordinators
             .findMajorityTime()
-            .orElseGet(() -> Instant.ofEpochMilli(term.currentTimeMillis()));
+            .orElseGet(() -> Instant.ofEpochMilli(masterContext.currentTimeMillis()));
     return parseDynamicPartitioning(create.getDefinition())
         .map(rule -> rule.listInitialPartitions(create.getPartitionsList(), now))
         .orElse(List.of());
@@ -275,13 +278,13 @@ public final class CommandExecutor {
 
   private Optional<DynamicPartitioning> parseDynamicPartitioning(TableDefinition table) {
     Optional<DynamicPartitioning> result =
-        DynamicPartitioning.parse(table, term.getSetting(CoordinatorSettings.TIME_ZONE));
-    result.ifPresent(rule -> rule.checkFeatureLevel(term.getImage()));
+        DynamicPartitioning.parse(table, masterContext.getSetting(CoordinatorSettings.TIME_ZONE));
+    result.ifPresent(rule -> rule.checkFeatureLevel(masterContext.getImage()));
     return result;
   }
 
   private List<Placement> placePartitions(Command command) {
-    Catalog catalog = term.getImage().catalog();
+    Catalog catalog = masterContext.getImage().catalog();
     return switch (command.getKindCase()) {
       case CREATE_TABLE -> {
         Command.CreateTable create = command.getCreateTable();
@@ -326,8 +329,8 @@ public final class CommandExecutor {
     }
     limits.checkStatementSize(replicaCount);
     boolean hasTabletCounters =
-        term.getSetting(MasterSettings.TABLET_VERSION_COUNTERS)
-            && term.getImage().allowsTabletCounters();
+        masterContext.getSetting(MasterSettings.TABLET_VERSION_COUNTERS)
+            && masterContext.getImage().allowsTabletCounters();
     return placer.placePartitions(table, bucketCounts).stream()
         .map(placement -> placement.toBuilder().setTabletCounters(hasTabletCounters).build())
         .toList();

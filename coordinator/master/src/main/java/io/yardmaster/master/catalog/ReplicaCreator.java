@@ -1,9 +1,9 @@
 package io.yardmaster.master.catalog;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
@@ -40,13 +40,14 @@ public final class ReplicaCreator {
   /** Bounds the delay that an unresponsive node causes in each round. */
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(100);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final LongSet partitionIdsInProgress = new LongOpenHashSet();
 
-  public ReplicaCreator(Term term, RepairScheduler repairs, NodeCommands nodeCommands) {
-    this.term = term;
+  public ReplicaCreator(
+      MasterContext masterContext, RepairScheduler repairs, NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
   }
@@ -55,7 +56,7 @@ public final class ReplicaCreator {
   void createReplicas(List<Long> partitionIds) {
     Map<Long, Queue<Long>> partitionIdsByTable = new TreeMap<>();
     for (long partitionId : partitionIds) {
-      Partition partition = term.getImage().partitions().get(partitionId);
+      Partition partition = masterContext.getImage().partitions().get(partitionId);
       if (partition != null && !partition.created() && partitionIdsInProgress.add(partitionId)) {
         partitionIdsByTable
             .computeIfAbsent(partition.tableId(), _ -> new ArrayDeque<>())
@@ -70,7 +71,7 @@ public final class ReplicaCreator {
     int replicaCount = 0;
     while (replicaCount < TARGET_REPLICAS_PER_ROUND && !remainingPartitionIds.isEmpty()) {
       long partitionId = remainingPartitionIds.remove();
-      Partition partition = term.getImage().partitions().get(partitionId);
+      Partition partition = masterContext.getImage().partitions().get(partitionId);
       if (partition == null) {
         partitionIdsInProgress.remove(partitionId);
       } else {
@@ -97,7 +98,7 @@ public final class ReplicaCreator {
     }
 
     void sendCreateRequests() {
-      Schema schema = term.getImage().getTableOf(partitions.getFirst()).toStorageSchema();
+      Schema schema = masterContext.getImage().getTableOf(partitions.getFirst()).toStorageSchema();
       Map<Long, List<ReplicaDefinition>> replicasByNode = new TreeMap<>();
       for (Partition partition : partitions) {
         for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
@@ -111,8 +112,8 @@ public final class ReplicaCreator {
       pendingCount = replicasByNode.size();
       replicasByNode.forEach(
           (nodeId, replicas) -> nodeCommands.createReplicas(nodeId, replicas, this::handleReply));
-      term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
-      term.schedule(MAX_ROUND_INTERVAL, this::startSuccessor);
+      masterContext.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
+      masterContext.schedule(MAX_ROUND_INTERVAL, this::startSuccessor);
     }
 
     private void startSuccessor() {
@@ -140,7 +141,7 @@ public final class ReplicaCreator {
       if (partitions.stream().allMatch(this::hasMajorities)) {
         finish();
       } else {
-        term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
+        masterContext.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
       }
     }
 
@@ -154,7 +155,7 @@ public final class ReplicaCreator {
       }
       ReplicasCreated.Builder record =
           ReplicasCreated.newBuilder().addAllPartitionIds(Lists.transform(created, Partition::id));
-      term.propose(
+      masterContext.propose(
           JournalRecord.newBuilder().setReplicasCreated(record),
           _ -> {
             created.forEach(this::repairMissingReplicas);
@@ -164,7 +165,7 @@ public final class ReplicaCreator {
 
     private void retryLater() {
       List<Long> partitionIds = Lists.transform(partitions, Partition::id);
-      term.schedule(
+      masterContext.schedule(
           CHECK_INTERVAL,
           () -> {
             partitionIdsInProgress.removeAll(partitionIds);

@@ -1,11 +1,11 @@
 package io.yardmaster.master.catalog;
 
 import com.google.common.collect.Comparators;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.proto.SkippedIds;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -31,26 +31,29 @@ public final class RetiredReplicaScanner {
   /** The share of {@code max_replicas_per_node} up to which a surplus is left to the reports. */
   private static final double MAX_SURPLUS_FRACTION = 0.1;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final NodeCommands nodeCommands;
   private final LongSet scannedNodeIds = new LongOpenHashSet();
 
   public RetiredReplicaScanner(
-      Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeCommands nodeCommands) {
-    this.term = term;
+      MasterContext masterContext,
+      NodeMonitor nodes,
+      ReplicaPlacer placer,
+      NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.placer = placer;
     this.nodeCommands = nodeCommands;
   }
 
   public void start() {
-    term.scheduleRepeatedly(INTERVAL, this::startScans);
+    masterContext.scheduleRepeatedly(INTERVAL, this::startScans);
   }
 
   private void startScans() {
-    for (long nodeId : term.getImage().nodes().keySet()) {
+    for (long nodeId : masterContext.getImage().nodes().keySet()) {
       if (hasSurplus(nodeId) && scannedNodeIds.add(nodeId)) {
         new Scan(nodeId).listNextRange();
       }
@@ -59,29 +62,31 @@ public final class RetiredReplicaScanner {
 
   private boolean hasSurplus(long nodeId) {
     return nodes.getStatus(nodeId).getReplicaCount() - placer.getReplicaCount(nodeId)
-        > MAX_SURPLUS_FRACTION * term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
+        > MAX_SURPLUS_FRACTION * masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
   }
 
   /** One pass over the ids that this journal has allocated. */
   private final class Scan {
     private final long nodeId;
-    private final long startNanos = term.nanoTime();
-    private long endId = term.getImage().nextId();
+    private final long startNanos = masterContext.nanoTime();
+    private long endId = masterContext.getImage().nextId();
 
     Scan(long nodeId) {
       this.nodeId = nodeId;
     }
 
     void listNextRange() {
-      for (SkippedIds skipped : term.getImage().cluster().getSkippedIdsList().reversed()) {
+      for (SkippedIds skipped : masterContext.getImage().cluster().getSkippedIdsList().reversed()) {
         if (skipped.getFirstId() < endId && endId <= skipped.getEndId()) {
           endId = skipped.getFirstId();
         }
       }
       if (getStartId() >= endId || !hasSurplus(nodeId)) {
         // Unknown tablets are never dropped (S10), so a surplus can remain and repeat the scan.
-        Duration pause = Duration.ofNanos(term.nanoTime() - startNanos).multipliedBy(PAUSE_FACTOR);
-        term.schedule(Comparators.min(pause, MAX_PAUSE), () -> scannedNodeIds.remove(nodeId));
+        Duration pause =
+            Duration.ofNanos(masterContext.nanoTime() - startNanos).multipliedBy(PAUSE_FACTOR);
+        masterContext.schedule(
+            Comparators.min(pause, MAX_PAUSE), () -> scannedNodeIds.remove(nodeId));
         return;
       }
       GetReplicasRequest.Builder request = GetReplicasRequest.newBuilder();
@@ -92,7 +97,7 @@ public final class RetiredReplicaScanner {
     private void dropRetiredReplicas(Reply listing) {
       List<ReplicaInfo> retiredReplicas =
           listing.getGetReplicas().getReplicasList().stream()
-              .filter(term.getHistory()::isReplicaRetired)
+              .filter(masterContext.getTransactionStore()::isReplicaRetired)
               .toList();
       if (retiredReplicas.isEmpty()) {
         finishRange(listing);
@@ -107,12 +112,12 @@ public final class RetiredReplicaScanner {
         endId = getStartId();
         listNextRange();
       } else {
-        term.schedule(INTERVAL, this::listNextRange);
+        masterContext.schedule(INTERVAL, this::listNextRange);
       }
     }
 
     private long getStartId() {
-      return Math.max(term.getImage().cluster().getFirstId(), endId - IDS_PER_REQUEST);
+      return Math.max(masterContext.getImage().cluster().getFirstId(), endId - IDS_PER_REQUEST);
     }
   }
 }

@@ -2,8 +2,8 @@ package io.yardmaster.master.compaction;
 
 import io.yardmaster.cluster.proto.ThrottleRequest;
 import io.yardmaster.cluster.proto.ThrottleStatus;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.GetCountersReply;
 import io.yardmaster.protocol.GetCountersRequest;
 import io.yardmaster.protocol.Status;
@@ -19,23 +19,23 @@ public final class CompactionMonitor {
   /** Merges end in steps, so a rate over a shorter time is too imprecise. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(4);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final CompactionState state = new CompactionState();
   private long publishedRowsetCount;
   private long updateNanos;
   private long pollNanos;
 
-  public CompactionMonitor(Term term, NodeMonitor nodes) {
-    this.term = term;
+  public CompactionMonitor(MasterContext masterContext, NodeMonitor nodes) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
   }
 
   public void start() {
-    updateNanos = term.nanoTime();
+    updateNanos = masterContext.nanoTime();
     pollNanos = updateNanos;
-    term.scheduleRepeatedly(UPDATE_INTERVAL, this::updateBacklog);
-    term.scheduleRepeatedly(POLL_INTERVAL, this::pollNodes);
+    masterContext.scheduleRepeatedly(UPDATE_INTERVAL, this::updateBacklog);
+    masterContext.scheduleRepeatedly(POLL_INTERVAL, this::pollNodes);
   }
 
   public ThrottleStatus exchangeStatus(ThrottleRequest request) {
@@ -51,19 +51,19 @@ public final class CompactionMonitor {
   }
 
   private void updateBacklog() {
-    long nowNanos = term.nanoTime();
+    long nowNanos = masterContext.nanoTime();
     state.recordPublishes(publishedRowsetCount, (nowNanos - updateNanos) / 1e9, listLiveNodeIds());
     publishedRowsetCount = 0;
     updateNanos = nowNanos;
   }
 
   private void pollNodes() {
-    double elapsedSeconds = (term.nanoTime() - pollNanos) / 1e9;
-    pollNanos = term.nanoTime();
+    double elapsedSeconds = (masterContext.nanoTime() - pollNanos) / 1e9;
+    pollNanos = masterContext.nanoTime();
     Map<Long, GetCountersReply> countersByNodeId = new HashMap<>();
     for (long nodeId : state.needsCounters() ? listLiveNodeIds() : List.<Long>of()) {
-      term.callNode(
-          term.newRequest(nodeId).setGetCounters(GetCountersRequest.getDefaultInstance()),
+      masterContext.callNode(
+          masterContext.newRequest(nodeId).setGetCounters(GetCountersRequest.getDefaultInstance()),
           POLL_INTERVAL,
           reply -> {
             if (reply.getStatus() == Status.OK) {
@@ -72,10 +72,11 @@ public final class CompactionMonitor {
           });
     }
     // A later reply would distort its node's rate.
-    term.schedule(UPDATE_INTERVAL, () -> state.recordCounters(countersByNodeId, elapsedSeconds));
+    masterContext.schedule(
+        UPDATE_INTERVAL, () -> state.recordCounters(countersByNodeId, elapsedSeconds));
   }
 
   private List<Long> listLiveNodeIds() {
-    return term.getImage().nodes().keySet().stream().filter(nodes::isAlive).toList();
+    return masterContext.getImage().nodes().keySet().stream().filter(nodes::isAlive).toList();
   }
 }

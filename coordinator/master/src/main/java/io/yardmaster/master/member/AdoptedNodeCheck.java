@@ -1,6 +1,6 @@
 package io.yardmaster.master.member;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.NodeChecked;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * that this journal has used since. A comparison with the current versions would not show that; one
  * with the versions at the adoption does.
  */
-record AdoptedNodeCheck(Term term, long nodeId) {
+record AdoptedNodeCheck(MasterContext masterContext, long nodeId) {
   private static final Logger logger = LoggerFactory.getLogger(AdoptedNodeCheck.class);
 
   boolean isPending() {
@@ -28,12 +28,13 @@ record AdoptedNodeCheck(Term term, long nodeId) {
 
   /** Requires that the node has accepted this term's epoch. Exactly one of the callbacks runs. */
   void checkReplicas(Runnable onChecked, Consumer<String> onFailure) {
-    new NodeCommands(term)
+    new NodeCommands(masterContext)
         .getReplicas(
             nodeId,
             GetReplicasRequest.newBuilder().setAll(true),
             reply -> {
-              if (reply.getStatus() == Status.OK && reply.getEpoch() == term.getImage().epoch()) {
+              if (reply.getStatus() == Status.OK
+                  && reply.getEpoch() == masterContext.getImage().epoch()) {
                 proposeResult(reply.getGetReplicas().getReplicasList(), onChecked);
               } else {
                 onFailure.accept("Not checked since the adoption: " + reply.getMessage());
@@ -58,11 +59,12 @@ record AdoptedNodeCheck(Term term, long nodeId) {
         replicas.size());
     NodeChecked.Builder record =
         NodeChecked.newBuilder().setNodeId(nodeId).addAllDivergedReplicaIds(divergedIds);
-    term.propose(JournalRecord.newBuilder().setNodeChecked(record), _ -> onChecked.run());
+    masterContext.propose(JournalRecord.newBuilder().setNodeChecked(record), _ -> onChecked.run());
   }
 
   private Map<Long, Long> getUncheckedVersions() {
-    return term.getImage()
+    return masterContext
+        .getImage()
         .nodes()
         .getOrDefault(nodeId, StorageNode.getDefaultInstance())
         .getUncheckedVersionsMap();

@@ -10,8 +10,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.JournalRecord;
 import java.time.Duration;
@@ -42,7 +42,7 @@ public final class CoordinatorMonitor {
 
   private record Heartbeat(CoordinatorStatus status, long receivedNanos) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final MetadataJournal<?> journal;
   private final String ownAddress;
@@ -51,30 +51,30 @@ public final class CoordinatorMonitor {
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
   private int isolatedCheckCount;
 
-  public CoordinatorMonitor(Term term, NodeMonitor nodes) {
-    this.term = term;
+  public CoordinatorMonitor(MasterContext masterContext, NodeMonitor nodes) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
-    journal = term.getEnvironment().journal();
-    ownAddress = term.getSetting(CoordinatorSettings.RPC_ADDRESS);
-    idBlockTimeout = term.getSetting(MasterSettings.ID_BLOCK_TIMEOUT);
-    startNanos = term.nanoTime();
+    journal = masterContext.getEnvironment().journal();
+    ownAddress = masterContext.getSetting(CoordinatorSettings.RPC_ADDRESS);
+    idBlockTimeout = masterContext.getSetting(MasterSettings.ID_BLOCK_TIMEOUT);
+    startNanos = masterContext.nanoTime();
   }
 
   public void start() {
-    term.scheduleRepeatedly(CHECK_INTERVAL, this::closeIdBlocksOfExpiredCoordinators);
-    term.scheduleRepeatedly(CHECK_INTERVAL, this::handOverIfIsolated);
+    masterContext.scheduleRepeatedly(CHECK_INTERVAL, this::closeIdBlocksOfExpiredCoordinators);
+    masterContext.scheduleRepeatedly(CHECK_INTERVAL, this::handOverIfIsolated);
   }
 
   public void recordHeartbeat(CoordinatorStatus status) {
-    heartbeats.put(status.getRpcAddress(), new Heartbeat(status, term.nanoTime()));
+    heartbeats.put(status.getRpcAddress(), new Heartbeat(status, masterContext.nanoTime()));
     if (status.hasDigest()) {
       compareDigest(status.getRpcAddress(), status.getDigest());
     }
     String address = status.getRpcAddress();
     if (status.getAlert().isEmpty()) {
-      term.clearAlert("coordinator " + address);
+      masterContext.clearAlert("coordinator " + address);
     } else {
-      term.raiseAlert(
+      masterContext.raiseAlert(
           "coordinator " + address,
           _ -> isMember(address),
           "Coordinator %s: %s".formatted(address, status.getAlert()));
@@ -89,9 +89,9 @@ public final class CoordinatorMonitor {
     MetadataDigest ownDigest = getStatus(ownAddress).getDigest();
     String alertKey = "digest " + address;
     if (digest.equals(ownDigest)) {
-      term.clearAlert(alertKey);
+      masterContext.clearAlert(alertKey);
     } else if (digest.getJournalIndex() == ownDigest.getJournalIndex()) {
-      term.raiseAlert(
+      masterContext.raiseAlert(
           alertKey,
           _ -> isMember(address),
           "The metadata of coordinator %s differs from the master's at journalIndex=%d; compare MetadataDigest in SHOW FRONTENDS"
@@ -120,11 +120,11 @@ public final class CoordinatorMonitor {
 
   /** Returns whether the term is so new that a majority of the voters may yet report their time. */
   public boolean isMajorityTimePending() {
-    return !term.hasElapsed(LIVENESS_TIMEOUT, startNanos) && findMajorityTime().isEmpty();
+    return !masterContext.hasElapsed(LIVENESS_TIMEOUT, startNanos) && findMajorityTime().isEmpty();
   }
 
   private Optional<Instant> estimateClock(String address) {
-    Instant ownTime = Instant.ofEpochMilli(term.currentTimeMillis());
+    Instant ownTime = Instant.ofEpochMilli(masterContext.currentTimeMillis());
     if (address.equals(ownAddress)) {
       return Optional.of(ownTime);
     }
@@ -134,7 +134,7 @@ public final class CoordinatorMonitor {
                 heartbeat.status().getTimeMillis() == 0
                     ? ownTime
                     : Instant.ofEpochMilli(heartbeat.status().getTimeMillis())
-                        .plusNanos(term.nanoTime() - heartbeat.receivedNanos()));
+                        .plusNanos(masterContext.nanoTime() - heartbeat.receivedNanos()));
   }
 
   public CompletableFuture<?> changeMembership(AdminRequest request) {
@@ -172,7 +172,9 @@ public final class CoordinatorMonitor {
       return isHeartbeatExpired(LIVENESS_TIMEOUT, address)
           ? journal.removeMember(address)
           : new CoordinatorRemoval(
-                  journal, term.getEnvironment().peerClient(), term.getEnvironment().loop())
+                  journal,
+                  masterContext.getEnvironment().peerClient(),
+                  masterContext.getEnvironment().loop())
               .removeCoordinator(address);
     }
     // The caller repeats the request at the next master.
@@ -188,7 +190,7 @@ public final class CoordinatorMonitor {
   private CompletableFuture<?> transferMaster(String targetAddress, long requestEpoch) {
     boolean isDone =
         targetAddress.isEmpty()
-            ? term.getImage().epoch() > requestEpoch
+            ? masterContext.getImage().epoch() > requestEpoch
             : targetAddress.equals(ownAddress);
     return isDone
         ? CompletableFuture.completedFuture(true)
@@ -201,19 +203,20 @@ public final class CoordinatorMonitor {
     return heartbeat == null
         ? CoordinatorStatus.newBuilder().setRpcAddress(address).build()
         : heartbeat.status().toBuilder()
-            .setAlive(!term.hasElapsed(LIVENESS_TIMEOUT, heartbeat.receivedNanos()))
+            .setAlive(!masterContext.hasElapsed(LIVENESS_TIMEOUT, heartbeat.receivedNanos()))
             .build();
   }
 
   private boolean isHeartbeatExpired(Duration duration, String address) {
     Heartbeat heartbeat = heartbeats.get(address);
-    return term.hasElapsed(duration, heartbeat == null ? startNanos : heartbeat.receivedNanos());
+    return masterContext.hasElapsed(
+        duration, heartbeat == null ? startNanos : heartbeat.receivedNanos());
   }
 
   private void closeIdBlocksOfExpiredCoordinators() {
-    for (IdBlock block : term.getImage().idBlocks().values()) {
+    for (IdBlock block : masterContext.getImage().idBlocks().values()) {
       if (isHeartbeatExpired(idBlockTimeout, block.getCoordinatorAddress())) {
-        term.propose(JournalRecord.newBuilder().setCloseIdBlock(block), _ -> {});
+        masterContext.propose(JournalRecord.newBuilder().setCloseIdBlock(block), _ -> {});
       }
     }
   }

@@ -1,7 +1,7 @@
 package io.yardmaster.master.member;
 
 import com.google.common.collect.Iterators;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
@@ -47,12 +47,12 @@ public final class NodeCommands {
   /** The fractional parts of its multiples are spread evenly, also for neighboring node ids. */
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Long2ObjectMap<ReplicaCommandQueue> queuesByNode = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Long2LongMap> unsentLimitsByNode = new Long2ObjectOpenHashMap<>();
 
-  public NodeCommands(Term term) {
-    this.term = term;
+  public NodeCommands(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   public static ReplicaDefinition defineReplica(
@@ -106,7 +106,8 @@ public final class NodeCommands {
             Iterators.filter(
                 replicas.iterator(),
                 replica ->
-                    term.getImage().findPartitionByStorageId(replica.getPartitionId()) != null),
+                    masterContext.getImage().findPartitionByStorageId(replica.getPartitionId())
+                        != null),
             (request, batch) -> request.getCreateReplicasBuilder().addAllReplicas(batch),
             callback);
   }
@@ -121,8 +122,9 @@ public final class NodeCommands {
 
   public void publishVersions(
       long nodeId, List<TransactionVersions> transactions, Consumer<Reply> callback) {
-    term.callNode(
-        term.newRequest(nodeId)
+    masterContext.callNode(
+        masterContext
+            .newRequest(nodeId)
             .setPublishVersions(
                 PublishVersionsRequest.newBuilder().addAllTransactions(transactions)),
         TIMEOUT,
@@ -130,8 +132,9 @@ public final class NodeCommands {
   }
 
   public void abortTransactions(long nodeId, List<Long> txnIds) {
-    term.callNode(
-        term.newRequest(nodeId)
+    masterContext.callNode(
+        masterContext
+            .newRequest(nodeId)
             .setAbortTransactions(AbortTransactionsRequest.newBuilder().addAllTxnIds(txnIds)),
         TIMEOUT,
         _ -> {});
@@ -139,7 +142,8 @@ public final class NodeCommands {
 
   public void getReplicas(
       long nodeId, GetReplicasRequest.Builder request, Consumer<Reply> callback) {
-    term.callNode(term.newRequest(nodeId).setGetReplicas(request), TIMEOUT, callback);
+    masterContext.callNode(
+        masterContext.newRequest(nodeId).setGetReplicas(request), TIMEOUT, callback);
   }
 
   /**
@@ -151,7 +155,7 @@ public final class NodeCommands {
     if (limits == null) {
       limits = new Long2LongOpenHashMap();
       unsentLimitsByNode.put(nodeId, limits);
-      term.schedule(COMPACTION_LIMIT_DELAY, () -> sendCompactionLimits(nodeId));
+      masterContext.schedule(COMPACTION_LIMIT_DELAY, () -> sendCompactionLimits(nodeId));
     }
     limits.mergeLong(
         partition.getStoragePartitionId(bucket),
@@ -168,7 +172,8 @@ public final class NodeCommands {
     if (delay.compareTo(COMPACTION_LIMIT_DELAY) < 0) {
       raiseCompactionLimit(nodeId, tablet.partition(), tablet.bucket());
     } else {
-      term.schedule(delay, () -> raiseCompactionLimit(nodeId, tablet.partition(), tablet.bucket()));
+      masterContext.schedule(
+          delay, () -> raiseCompactionLimit(nodeId, tablet.partition(), tablet.bucket()));
     }
   }
 
@@ -186,7 +191,8 @@ public final class NodeCommands {
           .setPartitionId(limit.getLongKey())
           .setVersion(limit.getLongValue());
     }
-    term.callNode(term.newRequest(nodeId).setSetCompactionLimits(command), TIMEOUT, _ -> {});
+    masterContext.callNode(
+        masterContext.newRequest(nodeId).setSetCompactionLimits(command), TIMEOUT, _ -> {});
   }
 
   private ReplicaCommandQueue getQueue(long nodeId) {
@@ -194,8 +200,8 @@ public final class NodeCommands {
         nodeId,
         (long _) ->
             new ReplicaCommandQueue(
-                () -> term.newRequest(nodeId),
-                (request, callback) -> term.callNode(request, BATCH_TIMEOUT, callback)));
+                () -> masterContext.newRequest(nodeId),
+                (request, callback) -> masterContext.callNode(request, BATCH_TIMEOUT, callback)));
   }
 
   private static ReplicaKey toKey(ReplicaInfo replica) {

@@ -1,8 +1,8 @@
 package io.yardmaster.master.member;
 
 import io.yardmaster.cluster.proto.NodeStatus;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RegisterNode;
@@ -22,7 +22,7 @@ final class NodeHeartbeat {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int FAILURES_UNTIL_DEAD = 2;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final long nodeId;
   private final Runnable recoveryListener;
   private final AdoptedNodeCheck adoptionCheck;
@@ -33,16 +33,16 @@ final class NodeHeartbeat {
   private int failureCount;
   private long lastAcceptedNanos;
 
-  NodeHeartbeat(Term term, long nodeId, Runnable recoveryListener) {
-    this.term = term;
+  NodeHeartbeat(MasterContext masterContext, long nodeId, Runnable recoveryListener) {
+    this.masterContext = masterContext;
     this.nodeId = nodeId;
     this.recoveryListener = recoveryListener;
-    interval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
-    timeout = term.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
-    lastAcceptedNanos = term.nanoTime();
+    interval = masterContext.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
+    timeout = masterContext.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
+    lastAcceptedNanos = masterContext.nanoTime();
     // A new master presumes that known nodes are alive, so that a failover refuses no load.
-    boolean wasRegistered = !term.getImage().getNode(nodeId).getIncarnationId().isEmpty();
-    adoptionCheck = new AdoptedNodeCheck(term, nodeId);
+    boolean wasRegistered = !masterContext.getImage().getNode(nodeId).getIncarnationId().isEmpty();
+    adoptionCheck = new AdoptedNodeCheck(masterContext, nodeId);
     status =
         NodeStatus.newBuilder()
             .setNodeId(nodeId)
@@ -59,11 +59,11 @@ final class NodeHeartbeat {
   }
 
   boolean isDeadFor(Duration duration) {
-    return !status.getAlive() && term.hasElapsed(duration, lastAcceptedNanos);
+    return !status.getAlive() && masterContext.hasElapsed(duration, lastAcceptedNanos);
   }
 
   void sendHeartbeat() {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     StorageNode node = image.nodes().get(nodeId);
     if (node == null) {
       return;
@@ -72,7 +72,8 @@ final class NodeHeartbeat {
         HeartbeatRequest.newBuilder()
             .setIncarnationId(node.getIncarnationId())
             .setMasterAddress(image.cluster().getMasterAddress());
-    term.callNode(term.newRequest(nodeId).setHeartbeat(heartbeat), timeout, this::handleReply);
+    masterContext.callNode(
+        masterContext.newRequest(nodeId).setHeartbeat(heartbeat), timeout, this::handleReply);
   }
 
   private void handleReply(Reply reply) {
@@ -92,9 +93,9 @@ final class NodeHeartbeat {
       default -> {
         String error = reply.getStatus() + ": " + reply.getMessage();
         // If this master is current, the node belongs to another one and stays unused (S1).
-        term.confirmLeadership(
+        masterContext.confirmLeadership(
             () ->
-                term.raiseAlert(
+                masterContext.raiseAlert(
                     getAlertKey(),
                     image -> image.nodes().containsKey(nodeId),
                     "nodeId=%d refuses this master with %s".formatted(nodeId, error)));
@@ -109,10 +110,10 @@ final class NodeHeartbeat {
             .setNodeId(nodeId)
             .setStoreId(info.getStoreId())
             .setIncarnationId(info.getIncarnationId());
-    term.propose(
+    masterContext.propose(
         JournalRecord.newBuilder().setRegisterNode(record),
         outcome -> {
-          if (Term.isAccepted(outcome)) {
+          if (MasterContext.isAccepted(outcome)) {
             sendHeartbeat();
           } else {
             recordFailure(outcome.getErrorMessage());
@@ -124,7 +125,7 @@ final class NodeHeartbeat {
     boolean wasDead = failureCount >= FAILURES_UNTIL_DEAD;
     failureCount = 0;
     hasAccepted = true;
-    lastAcceptedNanos = term.nanoTime();
+    lastAcceptedNanos = masterContext.nanoTime();
     status =
         NodeStatus.newBuilder()
             .setNodeId(nodeId)
@@ -134,10 +135,10 @@ final class NodeHeartbeat {
             .setReplicaCount(info.getReplicaCount())
             .setHighestRowsetCount(info.getHighestRowsetCount())
             .setStartTimeMillis(info.getStartTimeMillis())
-            .setLastHeartbeatMillis(term.currentTimeMillis())
+            .setLastHeartbeatMillis(masterContext.currentTimeMillis())
             .build();
-    term.schedule(interval, this::sendHeartbeat);
-    term.clearAlert(getAlertKey());
+    masterContext.schedule(interval, this::sendHeartbeat);
+    masterContext.clearAlert(getAlertKey());
     if (wasDead) {
       logger.info("nodeId={} is alive again", nodeId);
       recoveryListener.run();
@@ -152,7 +153,7 @@ final class NodeHeartbeat {
     if (failureCount >= FAILURES_UNTIL_DEAD) {
       status = status.toBuilder().setAlive(false).setError(error).build();
     }
-    term.schedule(RETRY_DELAY, this::sendHeartbeat);
+    masterContext.schedule(RETRY_DELAY, this::sendHeartbeat);
   }
 
   private String getAlertKey() {

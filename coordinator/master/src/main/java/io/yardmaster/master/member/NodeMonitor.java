@@ -2,8 +2,8 @@ package io.yardmaster.master.member;
 
 import com.google.common.collect.Comparators;
 import io.yardmaster.cluster.proto.NodeStatus;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -22,14 +22,14 @@ public final class NodeMonitor {
 
   private static final Duration MAX_FIRST_HEARTBEAT_DELAY = Duration.ofSeconds(1);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
   private final Duration gracePeriod;
   private LongConsumer recoveryListener = _ -> {};
 
-  public NodeMonitor(Term term) {
-    this.term = term;
-    gracePeriod = term.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+  public NodeMonitor(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
   }
 
   /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */
@@ -40,7 +40,7 @@ public final class NodeMonitor {
 
   /** Follows the image after nodes were added or dropped. */
   public void updateNodes() {
-    Set<Long> nodeIds = term.getImage().nodes().keySet();
+    Set<Long> nodeIds = masterContext.getImage().nodes().keySet();
     heartbeats.keySet().retainAll(nodeIds);
     Duration spacing =
         Comparators.min(
@@ -49,9 +49,9 @@ public final class NodeMonitor {
     for (long nodeId : nodeIds) {
       if (!heartbeats.containsKey(nodeId)) {
         NodeHeartbeat heartbeat =
-            new NodeHeartbeat(term, nodeId, () -> recoveryListener.accept(nodeId));
+            new NodeHeartbeat(masterContext, nodeId, () -> recoveryListener.accept(nodeId));
         heartbeats.put(nodeId, heartbeat);
-        term.scheduleFirstHeartbeat(nodeId, delay, heartbeat::sendHeartbeat);
+        masterContext.scheduleFirstHeartbeat(nodeId, delay, heartbeat::sendHeartbeat);
         delay = delay.plus(spacing);
       }
     }
@@ -86,14 +86,14 @@ public final class NodeMonitor {
 
   /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
   public boolean isDraining(long nodeId) {
-    StorageNode node = term.getImage().nodes().get(nodeId);
+    StorageNode node = masterContext.getImage().nodes().get(nodeId);
     return node == null || node.getDecommissioning() || isExpired(nodeId);
   }
 
   /** Returns whether a node's rows count as lost: it is dropped, or dead for its grace period. */
   public boolean isExpired(long nodeId) {
     NodeHeartbeat heartbeat = heartbeats.get(nodeId);
-    return !term.getImage().nodes().containsKey(nodeId)
+    return !masterContext.getImage().nodes().containsKey(nodeId)
         || (heartbeat != null && heartbeat.isDeadFor(gracePeriod));
   }
 }

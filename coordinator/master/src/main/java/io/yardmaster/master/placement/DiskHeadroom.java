@@ -1,9 +1,9 @@
 package io.yardmaster.master.placement;
 
 import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
@@ -24,16 +24,16 @@ final class DiskHeadroom {
   /** A node refuses writes somewhat above the free space that it reports afterwards. */
   private static final double FREE_SPACE_MARGIN_FACTOR = 1.5;
 
-  private record Refusal(long sizeBytes, long timeNanos) {}
+  private record Rejection(long sizeBytes, long timeNanos) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final Long2LongOpenHashMap reservedBytesByNodeId = new Long2LongOpenHashMap();
-  private final Map<Long, Refusal> refusalsByNodeId = new HashMap<>();
+  private final Map<Long, Rejection> rejectionsByNodeId = new HashMap<>();
   private final Map<Long, Long> diskFullNanosByNodeId = new HashMap<>();
 
-  DiskHeadroom(Term term, NodeMonitor nodes) {
-    this.term = term;
+  DiskHeadroom(MasterContext masterContext, NodeMonitor nodes) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
   }
 
@@ -41,8 +41,8 @@ final class DiskHeadroom {
   Runnable reserveBytes(long nodeId, long sizeBytes) {
     reservedBytesByNodeId.addTo(nodeId, sizeBytes);
     return () ->
-        term.schedule(
-            term.getSetting(MasterSettings.HEARTBEAT_INTERVAL).multipliedBy(2),
+        masterContext.schedule(
+            masterContext.getSetting(MasterSettings.HEARTBEAT_INTERVAL).multipliedBy(2),
             () -> reservedBytesByNodeId.addTo(nodeId, -sizeBytes));
   }
 
@@ -79,7 +79,7 @@ final class DiskHeadroom {
 
   void recordCloneStatus(long nodeId, Status status) {
     if (status == Status.DISK_FULL) {
-      diskFullNanosByNodeId.put(nodeId, term.nanoTime());
+      diskFullNanosByNodeId.put(nodeId, masterContext.nanoTime());
     } else if (status == Status.OK) {
       diskFullNanosByNodeId.remove(nodeId);
     }
@@ -95,21 +95,21 @@ final class DiskHeadroom {
     Long diskFullNanos = diskFullNanosByNodeId.get(nodeId);
     boolean isFull =
         diskFullNanos != null
-            && !term.hasElapsed(DISK_FULL_RETENTION, diskFullNanos)
+            && !masterContext.hasElapsed(DISK_FULL_RETENTION, diskFullNanos)
             && usedBytes * 100.0 / Math.max(1, totalBytes)
-                > term.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
+                > masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
     return isFull ? totalBytes : usedBytes;
   }
 
   void recordRefusal(long nodeId, long sizeBytes) {
-    refusalsByNodeId.put(nodeId, new Refusal(sizeBytes, term.nanoTime()));
+    rejectionsByNodeId.put(nodeId, new Rejection(sizeBytes, masterContext.nanoTime()));
   }
 
   /** Returns the size of the replica for which the node recently had no room, or 0. */
   long getRefusedBytes(long nodeId) {
-    Refusal refusal = refusalsByNodeId.get(nodeId);
-    return refusal == null || term.hasElapsed(REFUSAL_RETENTION, refusal.timeNanos())
+    Rejection rejection = rejectionsByNodeId.get(nodeId);
+    return rejection == null || masterContext.hasElapsed(REFUSAL_RETENTION, rejection.timeNanos())
         ? 0
-        : refusal.sizeBytes();
+        : rejection.sizeBytes();
   }
 }

@@ -4,13 +4,13 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -57,7 +57,7 @@ public final class ReplicaPlacer {
   /** Outlasts the time between two repairs of a tablet without a destination. */
   private static final Duration LIMIT_ALERT_DURATION = Duration.ofSeconds(30);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final DiskHeadroom headroom;
   private final NodeMonitor nodes;
   private final RandomGenerator random;
@@ -68,20 +68,20 @@ public final class ReplicaPlacer {
 
   private long lastChangeNanos;
 
-  public ReplicaPlacer(Term term, NodeMonitor nodes) {
-    this.term = term;
+  public ReplicaPlacer(MasterContext masterContext, NodeMonitor nodes) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
-    headroom = new DiskHeadroom(term, nodes);
-    random = new SplittableRandom(term.getEnvironment().random().nextLong());
-    highWatermarkPercent = term.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
-    lastChangeNanos = term.nanoTime() - SETTLE_TIME.toNanos();
+    headroom = new DiskHeadroom(masterContext, nodes);
+    random = new SplittableRandom(masterContext.getEnvironment().random().nextLong());
+    highWatermarkPercent = masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
+    lastChangeNanos = masterContext.nanoTime() - SETTLE_TIME.toNanos();
   }
 
-  /** Counts the replicas on each node, without the short-lived backups of pre-commits. */
+  /** Counts the replicas on each node, without the short-lived redo logs of pre-commits. */
   public static Long2IntOpenHashMap countReplicas(MetadataImage image) {
     return countReplicas(
         Collections2.filter(
-            image.partitions().values(), partition -> !PrecommitBackups.isBackup(partition)));
+            image.partitions().values(), partition -> !PrecommitRedoLogs.isRedoLog(partition)));
   }
 
   /** Counts the replicas of {@code partitions} on each node. */
@@ -123,14 +123,14 @@ public final class ReplicaPlacer {
         new NodeRanking(candidates, node -> getReplicaCount(node.getId()), random);
     LongSet reusableNodeIds = new LongOpenHashSet(Lists.transform(candidates, StorageNode::getId));
     // Reuse would take a node to its limit while others have room.
-    int maxReusedReplicaCount = term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE) / 2;
+    int maxReusedReplicaCount = masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE) / 2;
     reusableNodeIds.removeIf((long nodeId) -> getReplicaCount(nodeId) > maxReusedReplicaCount);
-    int period = term.getSetting(MasterSettings.PLACEMENT_PERIOD);
+    int period = masterContext.getSetting(MasterSettings.PLACEMENT_PERIOD);
     List<PartitionIndex.Entry> existing = table.partitions().getEntries();
     List<Placement> placements =
         existing.stream()
             .skip(Math.max(0, existing.size() - period))
-            .map(entry -> toPlacement(term.getImage().getPartition(entry.id()).layout()))
+            .map(entry -> toPlacement(masterContext.getImage().getPartition(entry.id()).layout()))
             .collect(Collectors.toCollection(ArrayList::new));
     for (int bucketCount : bucketCounts) {
       Placement earlier =
@@ -153,7 +153,7 @@ public final class ReplicaPlacer {
   /** Chooses the nodes that {@code partitionCount} partitions will use. */
   private Placement placePartition(
       NodeRanking ranking, int bucketCount, int replicationFactor, int partitionCount) {
-    int maxGroupSize = term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
+    int maxGroupSize = masterContext.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
     // In a single full group, one node's compaction would limit the partition's versions. Halving
     // it adds few calls.
     int groupSize = bucketCount > maxGroupSize ? maxGroupSize : Math.ceilDiv(maxGroupSize, 2);
@@ -194,7 +194,7 @@ public final class ReplicaPlacer {
    */
   public Optional<StorageNode> chooseNode(
       Tablet tablet, long sizeBytes, LongPredicate isDraining, LongPredicate isExcluded) {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     List<StorageNode> retainedNodes =
         tablet.replicas().stream()
             .filter(replica -> replica.isVoting() && !isDraining.test(replica.nodeId()))
@@ -205,7 +205,7 @@ public final class ReplicaPlacer {
             .filter(node -> !tablet.hasReplicaOn(node.getId()) && !isExcluded.test(node.getId()))
             .toList();
     long maxReplicaCount =
-        REPAIR_LIMIT_FACTOR * term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
+        REPAIR_LIMIT_FACTOR * masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
     List<StorageNode> candidates =
         freeNodes.stream().filter(node -> getReplicaCount(node.getId()) < maxReplicaCount).toList();
     if (candidates.isEmpty() && !freeNodes.isEmpty()) {
@@ -227,10 +227,10 @@ public final class ReplicaPlacer {
   }
 
   private void raiseReplicaLimitAlert(long maxReplicaCount) {
-    long refusalNanos = term.nanoTime();
-    term.raiseAlert(
+    long refusalNanos = masterContext.nanoTime();
+    masterContext.raiseAlert(
         "replica limit",
-        _ -> !term.hasElapsed(LIMIT_ALERT_DURATION, refusalNanos),
+        _ -> !masterContext.hasElapsed(LIMIT_ALERT_DURATION, refusalNanos),
         "Repair is stopped: each possible destination has replicaCount>=%d, twice max_replicas_per_node. Add a backend, or raise the setting if the nodes have the memory"
             .formatted(maxReplicaCount));
   }
@@ -262,7 +262,7 @@ public final class ReplicaPlacer {
   public LongSet listSaturatedNodeIds() {
     double percent = getFillPercent();
     return new LongOpenHashSet(
-        term.getImage().nodes().keySet().stream()
+        masterContext.getImage().nodes().keySet().stream()
             .filter(nodeId -> hasMaxReplicaCount(nodeId) || !hasRoomForMove(nodeId, percent))
             .toList());
   }
@@ -284,7 +284,8 @@ public final class ReplicaPlacer {
   }
 
   private boolean hasMaxReplicaCount(long nodeId) {
-    return getReplicaCount(nodeId) >= term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
+    return getReplicaCount(nodeId)
+        >= masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
   }
 
   /**
@@ -326,12 +327,12 @@ public final class ReplicaPlacer {
 
   public void adjustReplicaCount(long nodeId, int difference) {
     getReplicaCounts().addTo(nodeId, difference);
-    lastChangeNanos = term.nanoTime();
+    lastChangeNanos = masterContext.nanoTime();
   }
 
   /** Discards all adjustments, so that the counts are those of the committed image. */
   public void resetReplicaCounts() {
-    replicaCounts = countReplicas(term.getImage());
+    replicaCounts = countReplicas(masterContext.getImage());
   }
 
   /** Corrects the estimates after purges and refused commands, unless they are more recent. */
@@ -371,7 +372,7 @@ public final class ReplicaPlacer {
 
   /** Lists the nodes that may get replicas. */
   public List<StorageNode> listCandidates(boolean includeAboveWatermark) {
-    return term.getImage().nodes().values().stream()
+    return masterContext.getImage().nodes().values().stream()
         .filter(
             node ->
                 nodes.isConfirmedAlive(node.getId())
@@ -382,7 +383,7 @@ public final class ReplicaPlacer {
 
   private Long2IntOpenHashMap getReplicaCounts() {
     if (replicaCounts == null) {
-      replicaCounts = countReplicas(term.getImage());
+      replicaCounts = countReplicas(masterContext.getImage());
     }
     return replicaCounts;
   }

@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,15 +20,15 @@ final class CommitPauses {
 
   private static final int COOLDOWN_FACTOR = 3;
 
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** The repairs that wait for the next pause, for each table in a pause or its cooldown. */
   private final Map<Long, List<Consumer<Runnable>>> waitingRepairsByTableId = new HashMap<>();
 
   private final Map<Long, Pause> pausesByTableId = new HashMap<>();
 
-  CommitPauses(Term term) {
-    this.term = term;
+  CommitPauses(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /** Calls {@code repair} once a pause has begun. It must run its argument exactly once. */
@@ -55,7 +55,7 @@ final class CommitPauses {
     Pause pause = new Pause(tableId, repairs.size());
     pausesByTableId.put(tableId, pause);
     waitingRepairsByTableId.put(tableId, new ArrayList<>());
-    term.schedule(MAX_DURATION, pause::finish);
+    masterContext.schedule(MAX_DURATION, pause::finish);
     repairs.forEach(repair -> repair.accept(pause::release));
   }
 
@@ -68,7 +68,7 @@ final class CommitPauses {
 
   private final class Pause {
     private final long tableId;
-    private final long startNanos = term.nanoTime();
+    private final long startNanos = masterContext.nanoTime();
     private final List<Runnable> heldCommits = new ArrayList<>();
     private int repairCount;
 
@@ -85,8 +85,8 @@ final class CommitPauses {
 
     void finish() {
       if (pausesByTableId.remove(tableId, this)) {
-        term.schedule(
-            Duration.ofNanos(COOLDOWN_FACTOR * (term.nanoTime() - startNanos)),
+        masterContext.schedule(
+            Duration.ofNanos(COOLDOWN_FACTOR * (masterContext.nanoTime() - startNanos)),
             () -> finishCooldown(tableId));
         heldCommits.forEach(Runnable::run);
       }

@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -18,13 +18,13 @@ import java.util.stream.Stream;
  * since. The other replicas hold an empty rowset of the same transaction at that version.
  */
 final class DiscardedRowsDetector {
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** By txn_id: an id from which on all replicas were allocated after the discard. */
   private final Map<Long, Long> firstLaterReplicaIds = new HashMap<>();
 
-  DiscardedRowsDetector(Term term) {
-    this.term = term;
+  DiscardedRowsDetector(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   List<Replica> listSuspectReplicas(Tablet tablet, TabletObservation observation) {
@@ -66,11 +66,11 @@ final class DiscardedRowsDetector {
         && isDiscarded(rowset.getTxnId())
         && replica.id()
             < firstLaterReplicaIds.computeIfAbsent(
-                rowset.getTxnId(), _ -> term.getImage().nextId());
+                rowset.getTxnId(), _ -> masterContext.getImage().nextId());
   }
 
   private boolean isDiscarded(long txnId) {
-    return term.getHistory().getTransaction(txnId).getLostRowsDiscarded();
+    return masterContext.getTransactionStore().getTransaction(txnId).getLostRowsDiscarded();
   }
 
   private static Stream<RowsetInfo> streamRowsets(Replica replica, TabletObservation observation) {

@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -22,7 +22,7 @@ import java.util.Set;
  * tell.
  */
 final class DivergenceTracker {
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** By partition id and replica id. It has the journaled replicas, and those not yet journaled. */
   private final Map<Long, Map<Long, DivergedReplica>> replicasByPartition = new HashMap<>();
@@ -32,9 +32,9 @@ final class DivergenceTracker {
   /** Below level 3, the journal does not tell these from replicas quarantined for foreign rows. */
   private final Set<Long> corruptReplicaIds = new HashSet<>();
 
-  DivergenceTracker(Term term) {
-    this.term = term;
-    for (DivergedReplica replica : term.getImage().cluster().getDivergedReplicasList()) {
+  DivergenceTracker(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    for (DivergedReplica replica : masterContext.getImage().cluster().getDivergedReplicasList()) {
       journaledReplicaIds.add(replica.getReplicaId());
       recordDivergence(replica);
     }
@@ -73,13 +73,14 @@ final class DivergenceTracker {
 
   boolean wasQuarantinedAsCorrupt(Replica replica) {
     return corruptReplicaIds.contains(replica.id())
-        || term.getHistory().wasQuarantinedAsCorrupt(replica.id());
+        || masterContext.getTransactionStore().wasQuarantinedAsCorrupt(replica.id());
   }
 
   boolean hasDivergedReplica(long partitionId) {
     Map<Long, DivergedReplica> replicas = replicasByPartition.get(partitionId);
     return replicas != null
-        && replicas.values().stream().anyMatch(replica -> isPlaced(term.getImage(), replica));
+        && replicas.values().stream()
+            .anyMatch(replica -> isPlaced(masterContext.getImage(), replica));
   }
 
   /** Raises an alert, and journals {@code replica} if the feature level allows it. Idempotent. */
@@ -87,7 +88,7 @@ final class DivergenceTracker {
     replicasByPartition
         .computeIfAbsent(replica.getPartitionId(), _ -> new HashMap<>())
         .put(replica.getReplicaId(), replica);
-    term.raiseAlert(
+    masterContext.raiseAlert(
         "diverged replica " + replica.getReplicaId(),
         image -> isPlaced(image, replica),
         "Loads into partitionId=%d are stopped: tabletId=%d on nodeId=%d has version=%d, which the journal never committed"
@@ -96,9 +97,9 @@ final class DivergenceTracker {
                 replica.getTabletId(),
                 replica.getNodeId(),
                 replica.getMaxVersion()));
-    if (term.getImage().supports(Feature.DIVERGED_REPLICAS)
+    if (masterContext.getImage().supports(Feature.DIVERGED_REPLICAS)
         && journaledReplicaIds.add(replica.getReplicaId())) {
-      term.propose(JournalRecord.newBuilder().setDivergedReplica(replica), _ -> {});
+      masterContext.propose(JournalRecord.newBuilder().setDivergedReplica(replica), _ -> {});
     }
   }
 

@@ -21,7 +21,7 @@ final class NodeStates {
   /** Returns whether a tablet needs another voter, whether or not it can get one. */
   boolean lacksVoter(TabletLayout layout, int bucket) {
     int voterCount = 0;
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       voterCount +=
           layout.isVoting(slot) && !drainingNodeIds.contains(layout.getNodeId(slot)) ? 1 : 0;
     }
@@ -35,7 +35,7 @@ final class NodeStates {
   boolean isMisplaced(TabletLayout layout, int bucket) {
     int retainedReplicaCount = 0;
     int freeDestinationCount = destinationCount;
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       boolean isAlive = liveNodeIds.contains(layout.getNodeId(slot));
       boolean isDraining = drainingNodeIds.contains(layout.getNodeId(slot));
       // A replica cannot catch up on a dead node, and an adoption can leave thousands there.
@@ -45,7 +45,8 @@ final class NodeStates {
       retainedReplicaCount += isDraining ? 0 : 1;
       freeDestinationCount -= isAlive && !isDraining ? 1 : 0;
     }
-    return layout.getEndSlot(bucket) - layout.getFirstSlot(bucket) > layout.getReplicationFactor()
+    return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket)
+            > layout.getReplicationFactor()
         || (retainedReplicaCount < layout.getReplicationFactor() && freeDestinationCount > 0);
   }
 }

@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -17,14 +17,14 @@ import java.util.Map;
  * replaces each of these replicas, and a returned disk then has only a retired one.
  */
 final class OutdatedReplicaTracker {
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** A tablet's replicas with lower ids are outdated. */
   private final Map<TabletKey, Long> replicaIdLimits = new LinkedHashMap<>();
 
-  OutdatedReplicaTracker(Term term) {
-    this.term = term;
-    for (OutdatedReplicas outdated : term.getImage().cluster().getOutdatedReplicasList()) {
+  OutdatedReplicaTracker(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    for (OutdatedReplicas outdated : masterContext.getImage().cluster().getOutdatedReplicasList()) {
       replicaIdLimits.put(
           new TabletKey(outdated.getPartitionId(), outdated.getBucket()),
           outdated.getReplicaIdLimit());
@@ -37,8 +37,8 @@ final class OutdatedReplicaTracker {
       onMarked.run();
       return;
     }
-    replicaIdLimits.put(key, term.getImage().nextId());
-    if (!term.getImage().supports(Feature.OUTDATED_REPLICAS)) {
+    replicaIdLimits.put(key, masterContext.getImage().nextId());
+    if (!masterContext.getImage().supports(Feature.OUTDATED_REPLICAS)) {
       onMarked.run();
       return;
     }
@@ -48,7 +48,7 @@ final class OutdatedReplicaTracker {
         .setPartitionId(key.partitionId())
         .setBucket(key.bucket())
         .setMarkOutdated(true);
-    term.propose(record, _ -> onMarked.run());
+    masterContext.propose(record, _ -> onMarked.run());
   }
 
   boolean isOutdated(TabletKey key, Replica replica) {
@@ -62,7 +62,7 @@ final class OutdatedReplicaTracker {
   }
 
   private boolean hasOutdatedReplica(TabletKey key) {
-    Partition partition = term.getImage().partitions().get(key.partitionId());
+    Partition partition = masterContext.getImage().partitions().get(key.partitionId());
     return partition != null
         && partition.layout().getTablet(key.bucket()).replicas().stream()
             .anyMatch(replica -> isOutdated(key, replica));

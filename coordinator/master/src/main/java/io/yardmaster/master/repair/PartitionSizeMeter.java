@@ -96,7 +96,7 @@ final class PartitionSizeMeter {
 
   /** Replicas compact independently. Measuring always the same one keeps an idle journal idle. */
   private static boolean isFirstVoter(TabletLayout layout, int bucket, ReplicaInfo replica) {
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       if (layout.isVoting(slot)) {
         return layout.getReplicaId(slot) == replica.getReplicaId();
       }

@@ -1,7 +1,7 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.cluster.proto.ReplicaPins;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Replica;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -23,11 +23,11 @@ final class PinRegistry {
     }
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Queue<Pin> pins = new ArrayDeque<>();
 
-  PinRegistry(Term term) {
-    this.term = term;
+  PinRegistry(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   void addPins(ReplicaPins request) {
@@ -35,7 +35,7 @@ final class PinRegistry {
         new Pin(
             new LongOpenHashSet(request.getPartitionIdsList()),
             new LongOpenHashSet(request.getWrittenReplicaIdsList())));
-    term.schedule(PIN_DURATION, pins::remove);
+    masterContext.schedule(PIN_DURATION, pins::remove);
   }
 
   boolean isPinned(long partitionId) {

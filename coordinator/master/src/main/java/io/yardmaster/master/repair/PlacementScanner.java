@@ -1,10 +1,10 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.master.compaction.CompactionMonitor;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Command;
@@ -34,7 +34,7 @@ public final class PlacementScanner {
       Long2IntOpenHashMap replicaCounts,
       List<Move> moves) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final RepairScheduler repairs;
@@ -45,17 +45,17 @@ public final class PlacementScanner {
   private final CopyBudget copyBudget = new CopyBudget();
 
   public PlacementScanner(
-      Term term,
+      MasterContext masterContext,
       NodeMonitor nodes,
       ReplicaPlacer placer,
       RepairScheduler repairs,
       CompactionMonitor compaction) {
-    this.term = term;
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.placer = placer;
     this.repairs = repairs;
     this.compaction = compaction;
-    rates = new WriteRates(term.getImage(), term.nanoTime());
+    rates = new WriteRates(masterContext.getImage(), masterContext.nanoTime());
   }
 
   public void start() {
@@ -63,8 +63,8 @@ public final class PlacementScanner {
   }
 
   private void scanCluster() {
-    MetadataImage image = term.getImage();
-    long startNanos = term.nanoTime();
+    MetadataImage image = masterContext.getImage();
+    long startNanos = masterContext.nanoTime();
     LongSet drainingNodeIds =
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isDraining).toList());
     LongSet liveNodeIds =
@@ -79,9 +79,9 @@ public final class PlacementScanner {
                     placer.listExhaustedNodeIds(),
                     placer.getUsageLimitPercents(),
                     compaction.getCapacities(),
-                    term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
+                    masterContext.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
             .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(rates.getImage(), image));
-    term.computeInBackground(
+    masterContext.computeInBackground(
         () -> {
           copyBudget.addWrittenRows(rates.advanceTo(image, startNanos));
           return scanImage(image, liveNodeIds, drainingNodeIds, rebalancerView);
@@ -95,7 +95,7 @@ public final class PlacementScanner {
               scan.misplacedTablets().iterator(),
               () -> {
                 repairs.moveReplicas(scan.moves());
-                term.schedule(INTERVAL, this::scanCluster);
+                masterContext.schedule(INTERVAL, this::scanCluster);
               });
         });
   }
@@ -107,14 +107,14 @@ public final class PlacementScanner {
   }
 
   private static int countTablePartitions(MetadataImage image) {
-    return image.partitions().size() - image.cluster().getPrecommitBackupsCount();
+    return image.partitions().size() - image.cluster().getPrecommitRedoLogsCount();
   }
 
-  private boolean holdsBackup(long nodeId) {
-    MetadataImage image = term.getImage();
-    return image.cluster().getPrecommitBackupsList().stream()
+  private boolean holdsRedoLog(long nodeId) {
+    MetadataImage image = masterContext.getImage();
+    return image.cluster().getPrecommitRedoLogsList().stream()
         .anyMatch(
-            backup -> image.getPartition(backup.getPartitionId()).layout().hasReplicaOn(nodeId));
+            redoLog -> image.getPartition(redoLog.getPartitionId()).layout().hasReplicaOn(nodeId));
   }
 
   private ScanResult scanImage(
@@ -143,14 +143,14 @@ public final class PlacementScanner {
   }
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {
-    for (StorageNode node : term.getImage().nodes().values()) {
+    for (StorageNode node : masterContext.getImage().nodes().values()) {
       if (node.getDecommissioning()
           && replicaCounts.get(node.getId()) == 0
-          && !holdsBackup(node.getId())) {
+          && !holdsRedoLog(node.getId())) {
         Command.Builder command =
             Command.newBuilder()
                 .setDropNodes(Command.DropNodes.newBuilder().addAddresses(node.getAddress()));
-        term.propose(
+        masterContext.propose(
             JournalRecord.newBuilder().setCommand(CommandRecord.newBuilder().setCommand(command)),
             _ -> nodes.updateNodes());
       }

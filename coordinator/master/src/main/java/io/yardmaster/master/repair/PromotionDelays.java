@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Replica;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,20 +14,21 @@ final class PromotionDelays {
    */
   private static final Duration MAX_DELAY = Duration.ofMinutes(10);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Map<Long, Long> startNanosByReplicaId = new HashMap<>();
 
-  PromotionDelays(Term term) {
-    this.term = term;
+  PromotionDelays(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /** Returns false from {@link #MAX_DELAY} after the first call for {@code replica}. */
   boolean tryDelayPromotion(Replica replica) {
-    Long startNanos = startNanosByReplicaId.putIfAbsent(replica.id(), term.nanoTime());
+    Long startNanos = startNanosByReplicaId.putIfAbsent(replica.id(), masterContext.nanoTime());
     if (startNanos == null) {
-      term.schedule(MAX_DELAY.multipliedBy(2), () -> startNanosByReplicaId.remove(replica.id()));
+      masterContext.schedule(
+          MAX_DELAY.multipliedBy(2), () -> startNanosByReplicaId.remove(replica.id()));
       return true;
     }
-    return !term.hasElapsed(MAX_DELAY, startNanos);
+    return !masterContext.hasElapsed(MAX_DELAY, startNanos);
   }
 }

@@ -3,7 +3,7 @@ package io.yardmaster.master.repair;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -145,7 +145,7 @@ final class Rebalancer {
   private Collection<Partition> samplePartitions() {
     List<Partition> partitions =
         cluster.image().partitions().values().stream()
-            .filter(partition -> partition.created() && !PrecommitBackups.isBackup(partition))
+            .filter(partition -> partition.created() && !PrecommitRedoLogs.isRedoLog(partition))
             .filter(
                 partition ->
                     !rates.hasLongRetainedHistory(partition)

@@ -1,13 +1,13 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.Term;
 
 /** What all repairs of one term share. */
 record RepairContext(
-    Term term,
+    MasterContext masterContext,
     NodeMonitor nodes,
     ReplicaPlacer placer,
     NodeCommands nodeCommands,

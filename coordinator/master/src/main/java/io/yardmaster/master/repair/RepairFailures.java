@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Tablet;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,15 +14,15 @@ final class RepairFailures {
 
   private record Link(long sourceNodeId, long destinationNodeId) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** By tablet and node id: when the first of the consecutive failed repairs ended. */
   private final Map<TabletKey, Map<Long, Long>> firstFailureNanos = new HashMap<>();
 
   private final Map<Link, Long> lastFailureNanosByLink = new HashMap<>();
 
-  RepairFailures(Term term) {
-    this.term = term;
+  RepairFailures(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /** Records an unfinished repair of {@code tablet}, in which {@code failedNodeIds} failed. */
@@ -34,8 +34,8 @@ final class RepairFailures {
             failure ->
                 tablet.hasReplicaOn(failure.getKey())
                     ? !failedNodeIds.contains(failure.getKey())
-                    : term.hasElapsed(RETENTION, failure.getValue()));
-    failedNodeIds.forEach(nodeId -> nanosByNodeId.putIfAbsent(nodeId, term.nanoTime()));
+                    : masterContext.hasElapsed(RETENTION, failure.getValue()));
+    failedNodeIds.forEach(nodeId -> nanosByNodeId.putIfAbsent(nodeId, masterContext.nanoTime()));
   }
 
   void removeTablet(TabletKey key) {
@@ -45,11 +45,11 @@ final class RepairFailures {
   /** Returns whether the node has failed in each repair of the tablet for {@code duration}. */
   boolean hasFailedFor(TabletKey key, long nodeId, Duration duration) {
     Long nanos = firstFailureNanos.getOrDefault(key, Map.of()).get(nodeId);
-    return nanos != null && term.hasElapsed(duration, nanos);
+    return nanos != null && masterContext.hasElapsed(duration, nanos);
   }
 
   void recordFailedClone(long sourceNodeId, long destinationNodeId) {
-    lastFailureNanosByLink.put(new Link(sourceNodeId, destinationNodeId), term.nanoTime());
+    lastFailureNanosByLink.put(new Link(sourceNodeId, destinationNodeId), masterContext.nanoTime());
   }
 
   void recordSuccessfulClone(long sourceNodeId, long destinationNodeId) {
@@ -59,6 +59,7 @@ final class RepairFailures {
   /** Returns the time since the last clone between the nodes failed, or the retention if more. */
   long getNanosSinceFailedClone(long sourceNodeId, long destinationNodeId) {
     Long nanos = lastFailureNanosByLink.get(new Link(sourceNodeId, destinationNodeId));
-    return Math.min(RETENTION.toNanos(), nanos == null ? Long.MAX_VALUE : term.nanoTime() - nanos);
+    return Math.min(
+        RETENTION.toNanos(), nanos == null ? Long.MAX_VALUE : masterContext.nanoTime() - nanos);
   }
 }

@@ -17,11 +17,11 @@ import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -46,7 +46,7 @@ import java.util.stream.Stream;
  * @param unfinishedWrites those into {@code tablet}
  */
 record RepairPlanner(
-    History history,
+    TransactionStore transactionStore,
     Partition partition,
     Tablet tablet,
     TabletObservation observation,
@@ -76,7 +76,7 @@ record RepairPlanner(
     boolean isDraining(long nodeId);
 
     /** Returns whether the repairs of {@code replica} have failed for long enough to replace it. */
-    boolean keepsFailing(Replica replica);
+    boolean hasExceededFailureTimeout(Replica replica);
 
     /** See {@link OutdatedReplicaTracker}. */
     boolean isOutdated(Replica replica);
@@ -102,12 +102,12 @@ record RepairPlanner(
     return findDivergenceStep()
         .or(() -> findStep(this::findQuarantine))
         .or(this::findRestoredReplica)
-        .or(() -> findOrder(this::findCreation))
-        .or(() -> findOrder(this::findMissedPublish))
+        .or(() -> findCommand(this::findCreation))
+        .or(() -> findCommand(this::findMissedPublish))
         .or(() -> findStep(this::findFullDestination))
-        .or(() -> findOrder(this::findClone))
+        .or(() -> findCommand(this::findClone))
         .or(this::findDiscardedRowset)
-        .or(() -> findOrder(this::findRestaging))
+        .or(() -> findCommand(this::findRestaging))
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
         .or(this::findMembershipChange)
@@ -123,7 +123,7 @@ record RepairPlanner(
     return findDivergenceStep()
         .or(
             () ->
-                findOrder(
+                findCommand(
                     replica ->
                         replica.isVoting() && replica.id() != excludedReplicaId
                             ? findMissedPublish(replica).or(() -> findClone(replica))
@@ -157,7 +157,7 @@ record RepairPlanner(
   }
 
   /** Skips the nodes that refuse commands, which must not keep the other replicas from repair. */
-  private Optional<RepairStep> findOrder(Function<Replica, Optional<RepairStep>> rule) {
+  private Optional<RepairStep> findCommand(Function<Replica, Optional<RepairStep>> rule) {
     return findStep(
         replica -> nodes.hasRefused(replica.nodeId()) ? Optional.empty() : rule.apply(replica));
   }
@@ -289,7 +289,8 @@ record RepairPlanner(
       return Optional.of(new Create(replica));
     }
     return Optional.of(
-        history.isReplicaRetired(replicaOnNode.get()) || isSupersededLeftover(replicaOnNode.get())
+        transactionStore.isReplicaRetired(replicaOnNode.get())
+                || isSupersededLeftover(replicaOnNode.get())
             ? new DropRetired(replica.nodeId(), replicaOnNode.get())
             : new Remove(replica));
   }
@@ -299,7 +300,7 @@ record RepairPlanner(
    * a majority of the voters has all its versions. It would block the tablet on its node for good.
    */
   private boolean isSupersededLeftover(ReplicaInfo leftover) {
-    MetadataImage image = history.image();
+    MetadataImage image = transactionStore.image();
     long visibleVersion = getObservedVisibleVersion();
     return leftover.getReplicaId() < image.nextId()
         && image.findSkippedIds(leftover.getReplicaId()).isEmpty()
@@ -320,13 +321,15 @@ record RepairPlanner(
     List<TransactionVersions> transactions =
         observation.findInfo(replica).stream()
             .flatMap(info -> info.getStagedTxnIdsList().stream())
-            .map(history::getTransaction)
+            .map(transactionStore::getTransaction)
             .filter(
                 status ->
                     status.getState() == TransactionState.COMMITTED
                         || (status.getState() == TransactionState.VISIBLE
                             && !status.getLostRowsDiscarded()))
-            .map(status -> NodeCommands.toVersions(history.image(), status, replica.nodeId()))
+            .map(
+                status ->
+                    NodeCommands.toVersions(transactionStore.image(), status, replica.nodeId()))
             // Later versions are in flight, and there is always one under continuous load.
             .filter(
                 order ->
@@ -361,16 +364,16 @@ record RepairPlanner(
                         ? !observation.hasRowset(replica, write)
                         : streamWritableReplicas()
                             .noneMatch(other -> observation.hasRowset(other, write)))
-            .filter(this::hasLiveBackup)
+            .filter(this::hasLiveRedoLog)
             .map(UnfinishedWrite::txnId)
             .toList();
     return txnIds.isEmpty() ? Optional.empty() : Optional.of(new Restage(replica, txnIds));
   }
 
-  private boolean hasLiveBackup(UnfinishedWrite write) {
+  private boolean hasLiveRedoLog(UnfinishedWrite write) {
     return !write.transaction().getLostRowsDiscarded()
-        && PrecommitBackups.findBackup(history.image(), write.txnId()).stream()
-            .flatMap(backup -> backup.layout().getTablet(0).getVoters().stream())
+        && PrecommitRedoLogs.findRedoLog(transactionStore.image(), write.txnId()).stream()
+            .flatMap(redoLog -> redoLog.layout().getTablet(0).getVoters().stream())
             .map(Replica::nodeId)
             .anyMatch(
                 nodeId ->
@@ -390,7 +393,7 @@ record RepairPlanner(
     }
     Replica replaced = Collections.max(voters, getRemovalOrder());
     int majority = partition.layout().getMajority(observation.bucket());
-    if (isGone(replaced) && countRemainingVoters(replaced) + 1 < majority) {
+    if (isDeadAndDraining(replaced) && countRemainingVoters(replaced) + 1 < majority) {
       // Replay removes no voter before a majority is complete (S9), so the voters must grow first.
       return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
     }
@@ -470,14 +473,14 @@ record RepairPlanner(
       return Optional.empty();
     }
     boolean needsReplica =
-        voters.stream().filter(voter -> !isLeaving(voter)).count() < replicationFactor;
+        voters.stream().filter(voter -> !needsReplacement(voter)).count() < replicationFactor;
     List<Replica> catchingUp = listReplicas(ReplicaState.CATCHING_UP);
     if (!catchingUp.isEmpty()) {
       return catchingUp.stream()
           .filter(
               replica ->
                   nodes.isDraining(replica.nodeId())
-                      || (nodes.keepsFailing(replica)
+                      || (nodes.hasExceededFailureTimeout(replica)
                           && (!needsReplica || chooseNode().isPresent())))
           .findFirst()
           // Replay removes no replica before a voter is complete.
@@ -490,7 +493,7 @@ record RepairPlanner(
     Optional<StorageNode> newNode = needsReplica ? chooseNode() : Optional.empty();
     if (newNode.isEmpty() && voters.size() > replicationFactor && isEmptyTablet()) {
       // The voters cannot grow to a live majority. A gone one has no rows, and only raises it.
-      Optional<Replica> gone = voters.stream().filter(this::isGone).findFirst();
+      Optional<Replica> gone = voters.stream().filter(this::isDeadAndDraining).findFirst();
       if (gone.isPresent()) {
         return gone.map(Demote::new);
       }
@@ -514,7 +517,7 @@ record RepairPlanner(
             && voters.stream().noneMatch(this::isBehind)
             && unfinishedWrites.stream()
                 .filter(UnfinishedWrite::isPrecommitted)
-                .allMatch(this::hasLiveBackup);
+                .allMatch(this::hasLiveRedoLog);
     return hasSpareCopy
         ? voters.stream()
             .filter(voter -> isOutdated(voter) && !nodes.isDraining(voter.nodeId()))
@@ -531,11 +534,13 @@ record RepairPlanner(
   private boolean isEmptyTablet() {
     return partition.getVisibleTabletVersion(observation.bucket()) == Partition.INITIAL_VERSION
         && unfinishedWrites.stream()
-            .allMatch(write -> write.transaction().getLostRowsDiscarded() || hasLiveBackup(write));
+            .allMatch(write -> write.transaction().getLostRowsDiscarded() || hasLiveRedoLog(write));
   }
 
-  private boolean isLeaving(Replica voter) {
-    return nodes.isDraining(voter.nodeId()) || nodes.keepsFailing(voter) || isOutdated(voter);
+  private boolean needsReplacement(Replica voter) {
+    return nodes.isDraining(voter.nodeId())
+        || nodes.hasExceededFailureTimeout(voter)
+        || isOutdated(voter);
   }
 
   /** Returns false until the empty rowset is visible, for which all replicas may be needed. */
@@ -545,23 +550,23 @@ record RepairPlanner(
   }
 
   /** Returns whether the node of {@code voter} is dead, and is not expected to return. */
-  private boolean isGone(Replica voter) {
+  private boolean isDeadAndDraining(Replica voter) {
     return !nodes.isAlive(voter.nodeId()) && nodes.isDraining(voter.nodeId());
   }
 
   /** Counts the voters other than {@code removed} that are not gone. */
   private long countRemainingVoters(Replica removed) {
     return tablet.getVoters().stream()
-        .filter(voter -> !voter.equals(removed) && !isGone(voter))
+        .filter(voter -> !voter.equals(removed) && !isDeadAndDraining(voter))
         .count();
   }
 
   /** Sorts the voter that is most dispensable last. */
   private Comparator<Replica> getRemovalOrder() {
-    MetadataImage image = history.image();
+    MetadataImage image = transactionStore.image();
     List<StorageNode> voterNodes =
         tablet.getVoters().stream().map(voter -> image.getNode(voter.nodeId())).toList();
-    return Comparator.comparing(this::isLeaving)
+    return Comparator.comparing(this::needsReplacement)
         .thenComparing(voter -> !nodes.isAlive(voter.nodeId()))
         .thenComparing(this::isBehind)
         .thenComparingInt(

@@ -7,11 +7,11 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.cluster.proto.ReplicaPins;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Tablet;
@@ -54,7 +54,7 @@ public final class RepairScheduler {
     NORMAL
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final RepairContext context;
   private final VoterCatchUp voterCatchUp;
   private final int maxConcurrentRepairs;
@@ -74,34 +74,37 @@ public final class RepairScheduler {
   private int degradedTabletCount;
 
   public RepairScheduler(
-      Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeCommands nodeCommands) {
-    this.term = term;
+      MasterContext masterContext,
+      NodeMonitor nodes,
+      ReplicaPlacer placer,
+      NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     context =
         new RepairContext(
-            term,
+            masterContext,
             nodes,
             placer,
             nodeCommands,
-            new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
+            new CloneLimiter(masterContext.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
             new CloneTimeouts(),
-            new DivergenceTracker(term),
-            new DiscardedRowsDetector(term),
-            new OutdatedReplicaTracker(term),
-            new RepairFailures(term),
-            new ReplicaChangeGate(term),
-            new CommitPauses(term),
-            new RowsetRestager(term, nodes, nodeCommands),
-            new PinRegistry(term),
-            new PromotionDelays(term));
-    maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
-    maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
+            new DivergenceTracker(masterContext),
+            new DiscardedRowsDetector(masterContext),
+            new OutdatedReplicaTracker(masterContext),
+            new RepairFailures(masterContext),
+            new ReplicaChangeGate(masterContext),
+            new CommitPauses(masterContext),
+            new RowsetRestager(masterContext, nodes, nodeCommands),
+            new PinRegistry(masterContext),
+            new PromotionDelays(masterContext));
+    maxConcurrentRepairs = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
+    maxConcurrentMoves = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
     voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
   }
 
   /** Observes a tablet's replicas some time after this call, and repairs what is wrong. */
   public void checkTablet(long partitionId, int bucket) {
     TabletKey key = new TabletKey(partitionId, bucket);
-    Partition partition = term.getImage().partitions().get(partitionId);
+    Partition partition = masterContext.getImage().partitions().get(partitionId);
     if (partition == null) {
       interruptedMoves.remove(key);
       context.cloneTimeouts().removeTablet(key);
@@ -126,7 +129,7 @@ public final class RepairScheduler {
   public void checkTable(long tableId) {
     List<TabletKey> tablets = new ArrayList<>();
     for (PartitionIndex.Entry partition :
-        term.getImage().catalog().getTable(tableId).partitions().getEntries()) {
+        masterContext.getImage().catalog().getTable(tableId).partitions().getEntries()) {
       IntStream.range(0, partition.definition().getBucketCount())
           .forEach(bucket -> tablets.add(new TabletKey(partition.id(), bucket)));
     }
@@ -141,12 +144,12 @@ public final class RepairScheduler {
   void checkTablets(Iterator<TabletKey> tablets, Runnable onQueued) {
     Iterators.limit(tablets, TABLETS_PER_TASK)
         .forEachRemaining(tablet -> checkTablet(tablet.partitionId(), tablet.bucket()));
-    term.execute(tablets.hasNext() ? () -> checkTablets(tablets, onQueued) : onQueued);
+    masterContext.execute(tablets.hasNext() ? () -> checkTablets(tablets, onQueued) : onQueued);
   }
 
   /** Stops using a replica that answered {@code VERSION_CONFLICT}, if it is in the partition. */
   public void quarantineReplica(long partitionId, ReplicaResult conflict) {
-    Partition partition = term.getImage().partitions().get(partitionId);
+    Partition partition = masterContext.getImage().partitions().get(partitionId);
     int bucket = partition == null ? -1 : partition.layout().findBucket(conflict.getTabletId());
     if (bucket >= 0) {
       logger.warn("Quarantining replicaId={}: {}", conflict.getReplicaId(), conflict.getMessage());
@@ -155,7 +158,7 @@ public final class RepairScheduler {
               .setPartitionId(partitionId)
               .setBucket(bucket)
               .setQuarantineReplicaId(conflict.getReplicaId());
-      term.propose(
+      masterContext.propose(
           JournalRecord.newBuilder().setReplicaChange(change),
           _ -> checkTablet(partitionId, bucket));
     }
@@ -273,12 +276,12 @@ public final class RepairScheduler {
               startRepairs();
             });
     runningRepairs.put(key, repair);
-    term.execute(repair::observeReplicas);
+    masterContext.execute(repair::observeReplicas);
   }
 
   private void finishRepair(TabletKey key, @Nullable Move move, TabletRepair.Result result) {
     TabletRepair repair = requireNonNull(runningRepairs.remove(key));
-    Partition partition = term.getImage().partitions().get(key.partitionId());
+    Partition partition = masterContext.getImage().partitions().get(key.partitionId());
     if (result == TabletRepair.Result.FINISHED || partition == null) {
       context.cloneTimeouts().removeTablet(key);
       context.failures().removeTablet(key);
@@ -292,7 +295,7 @@ public final class RepairScheduler {
                   replica ->
                       replica.nodeId() == move.destination().getId()
                           && !replica.isVoting()
-                          && !repair.keepsFailing(replica))) {
+                          && !repair.hasExceededFailureTimeout(replica))) {
         interruptedMoves.put(key, move);
       }
     }
@@ -301,7 +304,7 @@ public final class RepairScheduler {
     if (result != TabletRepair.Result.FINISHED
         && !runningRepairs.containsKey(key)
         && requestedTablets.add(key)) {
-      term.schedule(RETRY_DELAY, () -> checkIfRequested(key));
+      masterContext.schedule(RETRY_DELAY, () -> checkIfRequested(key));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.ReplicaChange;
@@ -21,13 +21,13 @@ final class ReplicaChangeGate {
     final List<Runnable> waitingChanges = new ArrayList<>();
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** Has only the tables with a change in flight. */
   private final Map<Long, TableChanges> changesByTableId = new HashMap<>();
 
-  ReplicaChangeGate(Term term) {
-    this.term = term;
+  ReplicaChangeGate(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /** Journals {@code change} at once, or else after the publications that are waiting. */
@@ -38,7 +38,7 @@ final class ReplicaChangeGate {
       return;
     }
     changes.inFlightCount++;
-    term.propose(
+    masterContext.propose(
         JournalRecord.newBuilder().setReplicaChange(change),
         outcome -> {
           if (--changes.inFlightCount == 0) {

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.PartitionSizes;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -40,7 +40,7 @@ public final class ReportReconciler {
   private static final Logger logger = LoggerFactory.getLogger(ReportReconciler.class);
   private static final int MAX_LISTED_TABLETS = 10;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final Timer comparisonTimer;
@@ -58,17 +58,22 @@ public final class ReportReconciler {
 
   private boolean isComparing;
 
-  public ReportReconciler(Term term, RepairScheduler repairs, NodeCommands nodeCommands) {
-    this.term = term;
+  public ReportReconciler(
+      MasterContext masterContext, RepairScheduler repairs, NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
-    comparisonTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.report");
+    comparisonTimer =
+        masterContext.getEnvironment().meterRegistry().timer("yardmaster.master.report");
     replicaCounter =
-        term.getEnvironment().meterRegistry().counter("yardmaster.master.reported.replicas");
+        masterContext
+            .getEnvironment()
+            .meterRegistry()
+            .counter("yardmaster.master.reported.replicas");
   }
 
   public void acceptReport(EncodedReport report) {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     if (report.clusterId() == image.cluster().getClusterId()
         && report.epoch() == image.epoch()
         && image.nodes().containsKey(report.nodeId())
@@ -107,7 +112,7 @@ public final class ReportReconciler {
     isComparing = true;
     var report = requireNonNull(reportsByNode.pollFirstEntry());
     long nodeId = report.getKey();
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     Supplier<Optional<ReportDifferences>> comparison =
         () ->
             report
@@ -119,7 +124,7 @@ public final class ReportReconciler {
                       recordSizes(image, replicas);
                       return comparator.compareReport(image, nodeId, replicas);
                     });
-    term.computeInBackground(
+    masterContext.computeInBackground(
         comparisonTimer.wrap(comparison),
         differences -> {
           isComparing = false;
@@ -133,8 +138,10 @@ public final class ReportReconciler {
     if (image.supports(Feature.PARTITION_STATISTICS)) {
       PartitionSizes sizes = sizeMeter.addReport(image, replicas);
       if (sizes.getSizesCount() > 0) {
-        term.execute(
-            () -> term.propose(JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
+        masterContext.execute(
+            () ->
+                masterContext.propose(
+                    JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
       }
     }
   }
@@ -144,7 +151,7 @@ public final class ReportReconciler {
     finishStagedTransactions(nodeId, differences.stagedTxnIds());
     confirmSuspects(nodeId, differences.suspectTablets());
     for (TabletKey tablet : differences.uncompactableTablets()) {
-      Partition partition = term.getImage().partitions().get(tablet.partitionId());
+      Partition partition = masterContext.getImage().partitions().get(tablet.partitionId());
       if (partition != null) {
         nodeCommands.raiseCompactionLimit(nodeId, partition, tablet.bucket());
       }
@@ -153,13 +160,13 @@ public final class ReportReconciler {
 
   /** Drops only what this journal once placed; anything else is shown to the operator (S10). */
   private void dropRetiredReplicas(long nodeId, List<ReplicaInfo> unplacedReplicas) {
-    History history = term.getHistory();
+    TransactionStore transactionStore = masterContext.getTransactionStore();
     List<ReplicaInfo> retiredReplicas = new ArrayList<>();
     List<Long> unknownTabletIds = new ArrayList<>();
     for (ReplicaInfo replica : unplacedReplicas) {
-      if (history.isReplicaRetired(replica)) {
+      if (transactionStore.isReplicaRetired(replica)) {
         retiredReplicas.add(replica);
-      } else if (!history.image().isPlaced(replica)) {
+      } else if (!transactionStore.image().isPlaced(replica)) {
         unknownTabletIds.add(replica.getTabletId());
       }
     }
@@ -168,9 +175,9 @@ public final class ReportReconciler {
     }
     String alertKey = "unknown tablets " + nodeId;
     if (unknownTabletIds.isEmpty()) {
-      term.clearAlert(alertKey);
+      masterContext.clearAlert(alertKey);
     } else {
-      term.raiseAlert(
+      masterContext.raiseAlert(
           alertKey,
           current -> current.nodes().containsKey(nodeId),
           "nodeId=%d holds %d replicas that this cluster never placed, of tablets such as %s"
@@ -183,20 +190,20 @@ public final class ReportReconciler {
 
   /** Publishes or aborts leftover staged rowsets whose outcome the journal shows (S5). */
   private void finishStagedTransactions(long nodeId, LongSet stagedTxnIds) {
-    History history = term.getHistory();
+    TransactionStore transactionStore = masterContext.getTransactionStore();
     List<TransactionVersions> missedPublishes = new ArrayList<>();
     List<Long> abortedTxnIds = new ArrayList<>();
     for (long txnId : stagedTxnIds) {
-      TransactionStatus status = history.getTransaction(txnId);
+      TransactionStatus status = transactionStore.getTransaction(txnId);
       boolean isVisible = status.getState() == TransactionState.VISIBLE;
       // An imported transaction has no versions on record, so repair clones its rows instead.
       // A discarded rowset that reappears must not differ from the empty one that replaced it.
       if (isVisible && status.getPartitionsCount() > 0 && !status.getLostRowsDiscarded()) {
-        missedPublishes.add(NodeCommands.toVersions(history.image(), status, nodeId));
+        missedPublishes.add(NodeCommands.toVersions(transactionStore.image(), status, nodeId));
       } else if (isVisible
           || status.getState() == TransactionState.ABORTED
           || (status.getState() == TransactionState.UNKNOWN
-              && history.image().isIdBlockClosed(txnId))) {
+              && transactionStore.image().isIdBlockClosed(txnId))) {
         abortedTxnIds.add(txnId);
       }
     }
@@ -215,7 +222,7 @@ public final class ReportReconciler {
     if (suspects.isEmpty()) {
       return;
     }
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     nodeCommands.getReplicas(
         nodeId,
         GetReplicasRequest.newBuilder().addAllTabletIds(suspects.keySet()),

@@ -5,12 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackupFormat;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogFormat;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages the rowsets of unfinished transactions again, from their {@link PrecommitBackups}.
+ * Stages the rowsets of unfinished transactions again, from their {@link PrecommitRedoLogs}.
  *
  * <p>It sends the load's own items with their own sequences. To a node they are delayed duplicates
  * (O3, W1), so they may race with the load, its commit, its abort or another master's attempt.
@@ -42,14 +42,14 @@ final class RowsetRestager {
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final NodeCommands nodeCommands;
   private final Queue<Task> queuedTasks = new ArrayDeque<>();
   private int runningCount;
 
-  RowsetRestager(Term term, NodeMonitor nodes, NodeCommands nodeCommands) {
-    this.term = term;
+  RowsetRestager(MasterContext masterContext, NodeMonitor nodes, NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.nodeCommands = nodeCommands;
   }
@@ -63,7 +63,7 @@ final class RowsetRestager {
   private void startTasks() {
     while (runningCount < MAX_RUNNING_TASKS && !queuedTasks.isEmpty()) {
       runningCount++;
-      term.execute(queuedTasks.remove()::restageNextRowset);
+      masterContext.execute(queuedTasks.remove()::restageNextRowset);
     }
   }
 
@@ -72,11 +72,11 @@ final class RowsetRestager {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new YardmasterException(
-          ErrorCode.CORRUPT_DATA, "Cannot parse a pre-commit's backup", e);
+          ErrorCode.CORRUPT_DATA, "Cannot parse a pre-commit's redo log", e);
     }
   }
 
-  /** The rowsets of one replica. An unreadable backup is skipped, and a refused write ends it. */
+  /** The rowsets of one replica. An unreadable redo log is skipped, and a refused write ends it. */
   private final class Task {
     private final long tabletId;
     private final Replica replica;
@@ -93,33 +93,34 @@ final class RowsetRestager {
     void restageNextRowset() {
       while (txnIds.hasNext() && nodes.isAlive(replica.nodeId())) {
         long txnId = txnIds.next();
-        Partition backup = PrecommitBackups.findBackup(term.getImage(), txnId).orElse(null);
-        if (backup != null) {
-          openStream(backup, PrecommitBackupFormat.HEADER_STREAM_ID)
+        Partition redoLog =
+            PrecommitRedoLogs.findRedoLog(masterContext.getImage(), txnId).orElse(null);
+        if (redoLog != null) {
+          openStream(redoLog, PrecommitRedoLogFormat.HEADER_STREAM_ID)
               .readMessages(
                   messages ->
                       copyItems(
                           parseMessage(WriteRowsRequest.parser(), messages.getFirst()),
-                          openStream(backup, tabletId)));
+                          openStream(redoLog, tabletId)));
           return;
         }
       }
       finishTask();
     }
 
-    private PrecommitBackupReader openStream(Partition backup, long streamId) {
-      return new PrecommitBackupReader(
-          term,
+    private PrecommitRedoLogReader openStream(Partition redoLog, long streamId) {
+      return new PrecommitRedoLogReader(
+          masterContext,
           nodes,
-          backup,
+          redoLog,
           streamId,
           () -> {
-            logger.debug("No replica of partitionId={} serves streamId={}", backup.id(), streamId);
-            term.execute(this::restageNextRowset);
+            logger.debug("No replica of partitionId={} serves streamId={}", redoLog.id(), streamId);
+            masterContext.execute(this::restageNextRowset);
           });
     }
 
-    private void copyItems(WriteRowsRequest header, PrecommitBackupReader reader) {
+    private void copyItems(WriteRowsRequest header, PrecommitRedoLogReader reader) {
       reader.readMessages(
           messages -> {
             if (skipIfFinished(header.getTxnId())) {
@@ -131,8 +132,8 @@ final class RowsetRestager {
                   parseMessage(WriteItem.parser(), message).toBuilder().setReplicaId(replica.id()));
             }
             boolean isLast = write.getItemsList().getLast().getLast();
-            term.callNode(
-                term.newRequest(replica.nodeId()).setWriteRows(write),
+            masterContext.callNode(
+                masterContext.newRequest(replica.nodeId()).setWriteRows(write),
                 TrafficClass.WRITE,
                 WRITE_TIMEOUT,
                 reply -> continueAfterWrite(header, reader, isLast, reply));
@@ -140,7 +141,7 @@ final class RowsetRestager {
     }
 
     private void continueAfterWrite(
-        WriteRowsRequest header, PrecommitBackupReader reader, boolean isLast, Reply reply) {
+        WriteRowsRequest header, PrecommitRedoLogReader reader, boolean isLast, Reply reply) {
       long txnId = header.getTxnId();
       if (skipIfFinished(txnId)) {
         return;
@@ -165,8 +166,8 @@ final class RowsetRestager {
 
     /** Continues with the next rowset, and returns true, if {@code txnId} needs none any more. */
     private boolean skipIfFinished(long txnId) {
-      TransactionStatus status = term.getHistory().getTransaction(txnId);
-      if (term.getImage().unfinishedTransactions().containsKey(txnId)
+      TransactionStatus status = masterContext.getTransactionStore().getTransaction(txnId);
+      if (masterContext.getImage().unfinishedTransactions().containsKey(txnId)
           && !status.getLostRowsDiscarded()) {
         return false;
       }

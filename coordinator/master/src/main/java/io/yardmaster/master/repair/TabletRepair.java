@@ -2,6 +2,8 @@ package io.yardmaster.master.repair;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.RepairStep.Add;
@@ -17,8 +19,6 @@ import io.yardmaster.master.repair.RepairStep.Remove;
 import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -79,7 +79,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   private final RepairContext context;
-  private final Term term;
+  private final MasterContext masterContext;
   private final TabletKey key;
   private final @Nullable Move move;
   private final Function<RepairPlanner, RepairStep> strategy;
@@ -111,7 +111,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
     this.move = move;
     this.strategy = strategy;
     this.callback = callback;
-    term = context.term();
+    masterContext = context.masterContext();
   }
 
   /** Returns the id of the replica whose clone is queued or running, or 0. */
@@ -142,7 +142,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
     latencyNanosByNodeId.clear();
     requestReplicas(
         tablet,
-        new TabletObservation(term.getImage(), key.bucket(), new HashMap<>()),
+        new TabletObservation(masterContext.getImage(), key.bucket(), new HashMap<>()),
         tablet.replicas().stream().map(Replica::nodeId).filter(this::isAlive).toList());
   }
 
@@ -152,7 +152,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
     if (pendingNodeIds.isEmpty()) {
       planStep(tablet, observation);
     }
-    long startNanos = term.nanoTime();
+    long startNanos = masterContext.nanoTime();
     for (long nodeId : pendingNodeIds) {
       context
           .nodeCommands()
@@ -160,7 +160,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
               nodeId,
               GetReplicasRequest.newBuilder().addTabletIds(tablet.id()).setIncludeRowsets(true),
               reply -> {
-                latencyNanosByNodeId.put(nodeId, term.nanoTime() - startNanos);
+                latencyNanosByNodeId.put(nodeId, masterContext.nanoTime() - startNanos);
                 if (NodeCommands.isFromRegisteredProcess(observation.image(), nodeId, reply)) {
                   observation
                       .responses()
@@ -203,8 +203,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
-  public boolean keepsFailing(Replica replica) {
-    Duration gracePeriod = term.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+  public boolean hasExceededFailureTimeout(Replica replica) {
+    Duration gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
     return failedNodeIds.contains(replica.nodeId())
         && context
             .failures()
@@ -270,7 +270,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   private @Nullable Partition findPartition() {
-    return term.getImage().partitions().get(key.partitionId());
+    return masterContext.getImage().partitions().get(key.partitionId());
   }
 
   private void planStep(Tablet tablet, TabletObservation observation) {
@@ -282,14 +282,14 @@ final class TabletRepair implements RepairPlanner.NodeView {
     context.divergence().recordObservation(partition, tablet, observation);
     RepairPlanner planner =
         new RepairPlanner(
-            term.getHistory(),
+            masterContext.getTransactionStore(),
             partition,
             tablet,
             observation,
             targetVersion,
             context.divergence().listDivergedReplicas(partition.id(), tablet),
             context.discardedRows().listSuspectReplicas(tablet, observation),
-            UnfinishedWrite.streamInPartition(term.getImage(), partition)
+            UnfinishedWrite.streamInPartition(masterContext.getImage(), partition)
                 .filter(write -> write.includesBucket(key.bucket()))
                 .toList(),
             context.pins(),
@@ -310,7 +310,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .setObservedJournalIndex(observation.image().journalIndex());
     for (Replica replica : planner.tablet().replicas()) {
       change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
-      if (term.getImage().supports(Feature.OBSERVED_STAGED_ROWSETS)) {
+      if (masterContext.getImage().supports(Feature.OBSERVED_STAGED_ROWSETS)) {
         observation
             .findInfo(replica)
             .filter(info -> info.getStagedTxnIdsCount() > 0)
@@ -338,7 +338,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
           nodeCommands.dropReplicas(
               nodeId, List.of(retired), reply -> continueAfterReply(nodeId, reply));
       case Create(Replica replica) -> {
-        Schema schema = term.getImage().getTableOf(partition).toStorageSchema();
+        Schema schema = masterContext.getImage().getTableOf(partition).toStorageSchema();
         nodeCommands.createReplicas(
             replica.nodeId(),
             List.of(NodeCommands.defineReplica(partition, key.bucket(), replica.id(), schema)),
@@ -378,7 +378,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                   .setQuarantineReplicaId(replica.id())
                   .setIsCorrupt(
                       observation.isCorrupt(replica)
-                          && term.getImage().supports(Feature.QUARANTINE_CAUSES)),
+                          && masterContext.getImage().supports(Feature.QUARANTINE_CAUSES)),
               () -> {
                 context
                     .divergence()
@@ -417,14 +417,14 @@ final class TabletRepair implements RepairPlanner.NodeView {
         WriteRowsRequest.newBuilder()
             .setTxnId(txnId)
             .addAllColumns(
-                term.getImage().getTableOf(partition).toStorageSchema().getColumnsList());
+                masterContext.getImage().getTableOf(partition).toStorageSchema().getColumnsList());
     write
         .addItemsBuilder()
         .setTabletId(partition.layout().getTabletId(key.bucket()))
         .setReplicaId(replica.id())
         .setLast(true);
-    term.callNode(
-        term.newRequest(replica.nodeId()).setWriteRows(write),
+    masterContext.callNode(
+        masterContext.newRequest(replica.nodeId()).setWriteRows(write),
         NodeCommands.TIMEOUT,
         reply -> continueAfterReply(replica.nodeId(), reply));
   }
@@ -436,7 +436,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
         .findInfo(removed)
         .ifPresent(
             info ->
-                term.schedule(
+                masterContext.schedule(
                     DROP_DELAY,
                     () ->
                         context
@@ -459,7 +459,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .setTabletId(tablet.id())
             .setReplicaId(clone.destination().id())
             .setVersion(clone.version())
-            .setSourceAddress(term.getImage().getNode(sourceNodeId).getAddress())
+            .setSourceAddress(masterContext.getImage().getNode(sourceNodeId).getAddress())
             .setSourceNodeId(sourceNodeId)
             .setSourceReplicaId(clone.source().id());
     cloneDestinationId = clone.destination().id();
@@ -479,9 +479,10 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void sendClone(
       Partition partition, CloneReplicaRequest.Builder command, CloneTimeouts.Attempt attempt) {
     long nodeId = attempt.destinationNodeId();
-    long startNanos = term.nanoTime();
-    term.callNode(
-        term.newRequest(nodeId)
+    long startNanos = masterContext.nanoTime();
+    masterContext.callNode(
+        masterContext
+            .newRequest(nodeId)
             .setCloneReplica(command.setTimeoutMillis(attempt.timeout().toMillis())),
         attempt.timeout().plus(NodeCommands.TIMEOUT),
         reply -> {
@@ -491,7 +492,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
           } else if (reply.getStatus() == Status.OK) {
             context
                 .cloneTimeouts()
-                .recordSuccess(attempt, Duration.ofNanos(term.nanoTime() - startNanos));
+                .recordSuccess(attempt, Duration.ofNanos(masterContext.nanoTime() - startNanos));
           }
           context.cloneLimiter().release(command.getSourceNodeId(), nodeId);
           context.nodeCommands().raiseCompactionLimit(nodeId, partition, key.bucket());
@@ -542,7 +543,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void proposeChange(
       RepairPlanner planner, ReplicaChange.Builder change, Runnable onAccepted) {
     // A pre-committed load can block a removal for days, which must not fill the journal.
-    if (!JournalReplay.isAcceptable(term.getHistory(), change.build())) {
+    if (!JournalReplay.isAcceptable(masterContext.getTransactionStore(), change.build())) {
       continueAfterRefusal(planner, change);
       return;
     }
@@ -552,7 +553,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             planner.partition().tableId(),
             change.build(),
             outcome -> {
-              if (Term.isAccepted(outcome)) {
+              if (MasterContext.isAccepted(outcome)) {
                 releasePause();
                 onAccepted.run();
                 observeReplicas();
@@ -566,7 +567,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
     if (++refusalCount < MAX_REFUSAL_COUNT) {
       refreshObservation(planner);
-    } else if (!hasRequestedPause && isOvertaken(change)) {
+    } else if (!hasRequestedPause && isObservationStale(change)) {
       pauseCommits(planner.partition().tableId());
     } else {
       finish(Result.RETRY_LATER);
@@ -589,7 +590,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
-  private boolean isOvertaken(ReplicaChange.Builder change) {
+  private boolean isObservationStale(ReplicaChange.Builder change) {
     Partition partition = findPartition();
     ReplicaChange.Builder current = change.clone();
     change
@@ -600,7 +601,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                     replicaId, version >= targetVersion ? Long.MAX_VALUE : version));
     return partition != null
         && partition.getCommittedTabletVersion(key.bucket()) > targetVersion
-        && JournalReplay.isAcceptable(term.getHistory(), current.build());
+        && JournalReplay.isAcceptable(masterContext.getTransactionStore(), current.build());
   }
 
   private void pauseCommits(long tableId) {
@@ -633,17 +634,17 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void recordDataLoss(RepairPlanner planner) {
     String alertKey = "lost tablet " + planner.tablet().id();
     if (planner.hasSource()) {
-      term.clearAlert(alertKey);
+      masterContext.clearAlert(alertKey);
     } else if (planner.hasLostData()) {
       Partition partition = planner.partition();
-      term.raiseAlert(
+      masterContext.raiseAlert(
           alertKey,
           image -> image.partitions().containsKey(key.partitionId()),
           "No replica of tabletId=%d in partition '%s' of table '%s' has visibleVersion=%d. Restore a node's disk, or truncate the partition and load it again"
               .formatted(
                   planner.tablet().id(),
                   partition.definition().getName(),
-                  term.getImage().getTableOf(partition).name(),
+                  masterContext.getImage().getTableOf(partition).name(),
                   partition.getVisibleTabletVersion(key.bucket())));
     }
   }

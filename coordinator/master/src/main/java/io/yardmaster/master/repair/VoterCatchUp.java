@@ -48,7 +48,7 @@ final class VoterCatchUp {
                 runningTablets.remove(tablet.getKey());
                 startQueuedTablets();
               });
-      context.term().execute(repair::observeReplicas);
+      context.masterContext().execute(repair::observeReplicas);
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicasCreated;
 import java.util.ArrayDeque;
@@ -12,14 +12,14 @@ import java.util.function.Consumer;
  * therefore check each against the committed image, at any feature level.
  */
 final class CommitBarrier {
-  private final Term term;
+  private final MasterContext masterContext;
   private final Queue<Runnable> waitingCommits = new ArrayDeque<>();
 
   /** The first one is running. */
   private final Queue<Consumer<Runnable>> exclusiveTasks = new ArrayDeque<>();
 
-  CommitBarrier(Term term) {
-    this.term = term;
+  CommitBarrier(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /** Runs {@code task} at once, or after the current exclusive task. */
@@ -60,7 +60,7 @@ final class CommitBarrier {
 
   private void awaitProposedRecords(Runnable callback) {
     // A record without effect follows those that are still in flight.
-    term.propose(
+    masterContext.propose(
         JournalRecord.newBuilder().setReplicasCreated(ReplicasCreated.getDefaultInstance()),
         _ -> callback.run());
   }

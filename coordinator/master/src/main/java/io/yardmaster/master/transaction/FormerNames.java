@@ -1,6 +1,6 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
@@ -20,15 +20,15 @@ final class FormerNames {
   /** The object had {@code name} until {@code journalIndex} at the latest. */
   private record FormerName(long objectId, String name, long journalIndex) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Queue<FormerName> entries = new ArrayDeque<>();
 
   /** {@link #entries} has every change after this journal index. */
   private long startIndex;
 
-  FormerNames(Term term) {
-    this.term = term;
-    startIndex = term.getImage().journalIndex();
+  FormerNames(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    startIndex = masterContext.getImage().journalIndex();
   }
 
   /** Records the names in {@code before} that the replayed {@code command} may have changed. */
@@ -41,7 +41,7 @@ final class FormerNames {
         recordTable(command.getSwapTables().getOtherTableId(), before);
       }
       case RENAME_DATABASE, RECOVER -> {
-        Catalog after = term.getImage().catalog();
+        Catalog after = masterContext.getImage().catalog();
         before.recycleBin().keySet().stream()
             .filter(id -> !after.recycleBin().containsKey(id))
             .forEach(id -> recordTable(id, before));
@@ -94,7 +94,7 @@ final class FormerNames {
   }
 
   private void addEntry(long objectId, String name) {
-    entries.add(new FormerName(objectId, name, term.getImage().journalIndex()));
+    entries.add(new FormerName(objectId, name, masterContext.getImage().journalIndex()));
     if (entries.size() > MAX_ENTRY_COUNT) {
       startIndex = entries.remove().journalIndex();
     }

@@ -2,7 +2,7 @@ package io.yardmaster.master.transaction;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Commit;
@@ -27,14 +27,14 @@ import java.util.stream.Stream;
 final class KeyConflicts {
   private static final long ANY_KEY_HASH = 0;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final RecentCommits deletionsAndUpdates;
   private final RecentCommits enlargements;
 
-  KeyConflicts(Term term) {
-    this.term = term;
-    deletionsAndUpdates = new RecentCommits(term);
-    enlargements = new RecentCommits(term);
+  KeyConflicts(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    deletionsAndUpdates = new RecentCommits(masterContext);
+    enlargements = new RecentCommits(masterContext);
   }
 
   void inheritPrecommit(TransactionStatus precommit) {
@@ -69,7 +69,8 @@ final class KeyConflicts {
   boolean hasDisjointKeys(Commit commit) {
     boolean deletesKeys = deletesKeys(commit);
     long readIndex = getKeysReadIndex(commit);
-    if ((!deletesKeys && readIndex == 0) || !term.getImage().supports(Feature.DISJOINT_KEYS)) {
+    if ((!deletesKeys && readIndex == 0)
+        || !masterContext.getImage().supports(Feature.DISJOINT_KEYS)) {
       return false;
     }
     if (deletesKeys
@@ -117,7 +118,8 @@ final class KeyConflicts {
         .flatMap(other -> other.getKeys().getEnlargedRowsList().stream())
         .forEach(row -> otherRowsByKeyHash.put(row.getKeyHash(), row));
     boolean hasFullRows =
-        term.getImage()
+        masterContext
+            .getImage()
             .catalog()
             .findTable(commit.getTableId())
             .filter(table -> table.definition().getKeyModel() == KeyModel.UNIQUE)

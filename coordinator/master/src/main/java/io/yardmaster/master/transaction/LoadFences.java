@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.cluster.proto.LoadFenceLease;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import java.util.HashMap;
@@ -14,15 +14,16 @@ import java.util.concurrent.TimeUnit;
  * ends early and a load commits, replay refuses the replacement.
  */
 final class LoadFences {
-  private final Term term;
+  private final MasterContext masterContext;
   private final Map<Long, Long> expiryNanosByObjectId = new HashMap<>();
 
-  LoadFences(Term term) {
-    this.term = term;
+  LoadFences(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   void grantLease(LoadFenceLease lease) {
-    long expiryNanos = term.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lease.getDurationMillis());
+    long expiryNanos =
+        masterContext.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lease.getDurationMillis());
     lease.getPartitionIdsList().forEach(id -> expiryNanosByObjectId.put(id, expiryNanos));
     if (lease.getTableId() != 0) {
       expiryNanosByObjectId.put(lease.getTableId(), expiryNanos);
@@ -39,7 +40,8 @@ final class LoadFences {
         .filter(
             id ->
                 isFenced(id)
-                    || (isFenced(commit.getTableId()) && term.getImage().isRegularPartition(id)))
+                    || (isFenced(commit.getTableId())
+                        && masterContext.getImage().isRegularPartition(id)))
         .findFirst()
         .map("an INSERT OVERWRITE is replacing partitionId=%d. Retry when it has ended"::formatted);
   }
@@ -50,6 +52,6 @@ final class LoadFences {
 
   private boolean isFenced(long objectId) {
     Long expiryNanos = expiryNanosByObjectId.get(objectId);
-    return expiryNanos != null && expiryNanos - term.nanoTime() > 0;
+    return expiryNanos != null && expiryNanos - masterContext.nanoTime() > 0;
   }
 }

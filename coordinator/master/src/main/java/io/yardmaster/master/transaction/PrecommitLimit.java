@@ -2,8 +2,8 @@ package io.yardmaster.master.transaction;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Commit;
@@ -31,12 +31,12 @@ final class PrecommitLimit {
 
   private record Usage(long tableId, int rowsetCount) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Map<Long, Usage> usagesByTxnId = new HashMap<>();
   private final Multiset<Long> rowsetsByTableId = HashMultiset.create();
 
-  PrecommitLimit(Term term) {
-    this.term = term;
+  PrecommitLimit(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   /**
@@ -50,9 +50,10 @@ final class PrecommitLimit {
       return Optional.empty();
     }
     Usage usage = measureUsage(commit.getTableId(), commit.getPartitionsList());
-    long maxCountPerNode = term.getSetting(MasterSettings.MAX_PRECOMMITTED_ROWSETS_PER_NODE);
+    long maxCountPerNode =
+        masterContext.getSetting(MasterSettings.MAX_PRECOMMITTED_ROWSETS_PER_NODE);
     long maxCount =
-        Math.min(MAX_TOTAL_ROWSET_COUNT, maxCountPerNode * term.getImage().nodes().size());
+        Math.min(MAX_TOTAL_ROWSET_COUNT, maxCountPerNode * masterContext.getImage().nodes().size());
     long freeCount = maxCount - rowsetsByTableId.size() - usage.rowsetCount();
     if (rowsetsByTableId.count(usage.tableId()) > MAX_MULTIPLE_OF_FREE_COUNT * freeCount) {
       return Optional.of(
@@ -96,7 +97,7 @@ final class PrecommitLimit {
   private Usage measureUsage(long tableId, List<PartitionWrite> writes) {
     int rowsetCount = OVERHEAD_ROWSET_COUNT;
     for (PartitionWrite write : writes) {
-      Partition partition = term.getImage().partitions().get(write.getPartitionId());
+      Partition partition = masterContext.getImage().partitions().get(write.getPartitionId());
       if (partition != null) {
         rowsetCount +=
             partition.listWrittenBuckets(write).length * partition.layout().getReplicationFactor();

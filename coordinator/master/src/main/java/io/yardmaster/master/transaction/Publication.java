@@ -1,6 +1,6 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
@@ -40,19 +40,19 @@ final class Publication {
 
   Phase phase = Phase.COLLECTING;
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final LongSet confirmedReplicaIds = new LongOpenHashSet();
 
   // The tablets before this position have their majority, so each is counted about once.
   private int partitionCursor;
   private int bucketCursor;
 
-  Publication(TransactionStatus transaction, Term term) {
+  Publication(TransactionStatus transaction, MasterContext masterContext) {
     this.transaction = transaction;
-    this.term = term;
+    this.masterContext = masterContext;
 
-    observedJournalIndex = term.getImage().journalIndex();
-    startNanos = term.nanoTime();
+    observedJournalIndex = masterContext.getImage().journalIndex();
+    startNanos = masterContext.nanoTime();
   }
 
   /**
@@ -60,7 +60,7 @@ final class Publication {
    * replica id.
    */
   void recordVersions(long nodeId, Long2LongMap contiguousVersions) {
-    updateEvidence();
+    updateAcknowledgments();
     for (PartitionWrite write : transaction.getPartitionsList()) {
       Partition partition = findPartition(write);
       if (partition == null) {
@@ -80,7 +80,7 @@ final class Publication {
 
   /** Returns whether a majority of each tablet's voting replicas holds its version (S6). */
   boolean hasMajorities() {
-    updateEvidence();
+    updateAcknowledgments();
     for (; partitionCursor < transaction.getPartitionsCount(); partitionCursor++) {
       PartitionWrite write = transaction.getPartitions(partitionCursor);
       Partition partition = findPartition(write);
@@ -104,8 +104,8 @@ final class Publication {
    * Advances to the current image. It discards the confirmations of restarted nodes (S3), and
    * counts again if replicas have changed, so that neither needs a new publication.
    */
-  private void updateEvidence() {
-    MetadataImage image = term.getImage();
+  private void updateAcknowledgments() {
+    MetadataImage image = masterContext.getImage();
     if (image.journalIndex() == observedJournalIndex) {
       return;
     }
@@ -137,7 +137,9 @@ final class Publication {
       }
       TabletLayout layout = partition.layout();
       for (int bucket : partition.listWrittenBuckets(write)) {
-        for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+        for (int slot = layout.getFirstReplicaIndex(bucket);
+            slot < layout.getEndSlot(bucket);
+            slot++) {
           if (layout.isWritable(slot) && !confirmedReplicaIds.contains(layout.getReplicaId(slot))) {
             visitor.visitReplica(partition, bucket, slot);
           }
@@ -148,6 +150,6 @@ final class Publication {
 
   /** Returns null if the partition was purged, which releases the transaction from it. */
   @Nullable Partition findPartition(PartitionWrite write) {
-    return term.getImage().partitions().get(write.getPartitionId());
+    return masterContext.getImage().partitions().get(write.getPartitionId());
   }
 }

@@ -1,8 +1,8 @@
 package io.yardmaster.master.transaction;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.Reply;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -34,14 +34,14 @@ final class PublishSender {
     }
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeCommands nodeCommands;
   private final ReplyHandler replyHandler;
   private final Long2ObjectMap<Outbox> outboxes = new Long2ObjectOpenHashMap<>();
   private final Queue<Outbox> unflushedOutboxes = new ArrayDeque<>();
 
-  PublishSender(Term term, NodeCommands nodeCommands, ReplyHandler replyHandler) {
-    this.term = term;
+  PublishSender(MasterContext masterContext, NodeCommands nodeCommands, ReplyHandler replyHandler) {
+    this.masterContext = masterContext;
     this.nodeCommands = nodeCommands;
     this.replyHandler = replyHandler;
   }
@@ -56,7 +56,7 @@ final class PublishSender {
     if (outbox.queue.size() == 1) {
       // Deferred, so that the commits of one journal entry share their requests.
       if (unflushedOutboxes.isEmpty()) {
-        term.execute(this::flushOutboxes);
+        masterContext.execute(this::flushOutboxes);
       }
       unflushedOutboxes.add(outbox);
     }
@@ -82,7 +82,8 @@ final class PublishSender {
         Lists.transform(
             batch,
             publication ->
-                NodeCommands.toVersions(term.getImage(), publication.transaction, outbox.nodeId)),
+                NodeCommands.toVersions(
+                    masterContext.getImage(), publication.transaction, outbox.nodeId)),
         reply -> {
           outbox.requestsInFlight--;
           flushOutbox(outbox);

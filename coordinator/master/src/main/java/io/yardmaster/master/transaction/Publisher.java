@@ -3,10 +3,10 @@ package io.yardmaster.master.transaction;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publication.Phase;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
@@ -52,7 +52,7 @@ public final class Publisher {
     }
   }
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
@@ -66,19 +66,20 @@ public final class Publisher {
   private final Map<VersionKey, Publication> publicationsByVersion = new HashMap<>();
 
   public Publisher(
-      Term term,
+      MasterContext masterContext,
       NodeMonitor nodes,
       RepairScheduler repairs,
       NodeCommands nodeCommands,
       CompactionMonitor compaction) {
-    this.term = term;
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
     this.compaction = compaction;
-    waiters = new VisibilityWaiters(term);
-    publishTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
-    sender = new PublishSender(term, nodeCommands, this::handleReply);
+    waiters = new VisibilityWaiters(masterContext);
+    publishTimer =
+        masterContext.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
+    sender = new PublishSender(masterContext, nodeCommands, this::handleReply);
   }
 
   /** Starts to publish a committed transaction, unless that is already under way. */
@@ -86,7 +87,7 @@ public final class Publisher {
     if (publicationsByTxnId.containsKey(transaction.getTxnId())) {
       return;
     }
-    Publication publication = new Publication(transaction, term);
+    Publication publication = new Publication(transaction, masterContext);
     publicationsByTxnId.put(transaction.getTxnId(), publication);
     for (PartitionWrite write : transaction.getPartitionsList()) {
       publicationsByVersion.put(VersionKey.of(write, 0), publication);
@@ -103,7 +104,7 @@ public final class Publisher {
     if (publication.phase == Phase.SUPERSEDED) {
       return;
     }
-    boolean isOverdue = term.hasElapsed(REPAIR_DELAY, publication.startNanos);
+    boolean isOverdue = masterContext.hasElapsed(REPAIR_DELAY, publication.startNanos);
     boolean needsAcknowledgments = publication.phase != Phase.VISIBLE;
     publication.forEachUnconfirmedReplica(
         (partition, bucket, slot) -> {
@@ -121,7 +122,7 @@ public final class Publisher {
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
     if (needsAcknowledgments || !publication.pendingNodeIds.isEmpty()) {
-      term.schedule(
+      masterContext.schedule(
           BACKOFF.getDelay(retryCount),
           () -> sendToUnconfirmedReplicas(publication, retryCount + 1));
     }
@@ -131,7 +132,8 @@ public final class Publisher {
     publication.forEachUnconfirmedReplica(
         (partition, bucket, slot) -> {
           TabletLayout layout = partition.layout();
-          boolean isInMajority = slot - layout.getFirstSlot(bucket) < layout.getMajority(bucket);
+          boolean isInMajority =
+              slot - layout.getFirstReplicaIndex(bucket) < layout.getMajority(bucket);
           if ((isInMajority || !majorityOnly) && nodes.isAlive(layout.getNodeId(slot))) {
             sender.sendPublishRequest(layout.getNodeId(slot), publication);
           }
@@ -152,8 +154,8 @@ public final class Publisher {
             .forEach(partitionId -> repairs.quarantineReplica(partitionId, result));
       }
     }
-    if (!term.getImage().nodes().containsKey(nodeId)
-        || !NodeCommands.isFromRegisteredProcess(term.getImage(), nodeId, reply)) {
+    if (!masterContext.getImage().nodes().containsKey(nodeId)
+        || !NodeCommands.isFromRegisteredProcess(masterContext.getImage(), nodeId, reply)) {
       return;
     }
     for (Publication publication : publications) {
@@ -180,7 +182,7 @@ public final class Publisher {
             Visible.newBuilder()
                 .setTxnId(publication.transaction.getTxnId())
                 .setObservedJournalIndex(publication.observedJournalIndex);
-        term.propose(
+        masterContext.propose(
             JournalRecord.newBuilder().setVisible(record),
             outcome -> finishPublication(publication, outcome));
         findNeighbors(publication, 1).forEach(candidates::add);
@@ -208,17 +210,17 @@ public final class Publisher {
     transaction
         .getPartitionsList()
         .forEach(write -> publicationsByVersion.remove(VersionKey.of(write, 0)));
-    if (!Term.isAccepted(outcome)) {
+    if (!MasterContext.isAccepted(outcome)) {
       publication.phase = Phase.SUPERSEDED;
       publish(transaction);
       return;
     }
     publication.phase = Phase.VISIBLE;
     waiters.notifyVisible(transaction.getTxnId());
-    publishTimer.record(term.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
+    publishTimer.record(masterContext.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
     long rowCount =
         transaction.getPartitionsList().stream().mapToLong(PartitionWrite::getRowCount).sum();
-    for (WrittenTablet written : WrittenTablet.listTablets(term.getImage(), transaction)) {
+    for (WrittenTablet written : WrittenTablet.listTablets(masterContext.getImage(), transaction)) {
       List<Replica> replicas = written.tablet().replicas();
       compaction.countPublishedRowsets(replicas.size());
       for (Replica replica : replicas) {

@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import com.google.common.collect.Lists;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -21,7 +21,7 @@ final class RecentCommits {
   /** {@code commit} was committed at {@code journalIndex} at the latest. */
   private record FinishedCommit(Commit commit, long journalIndex) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
 
   /** The commits in flight, and the pre-commits. */
   private final Map<Long, Commit> pendingByTxnId = new LinkedHashMap<>();
@@ -30,9 +30,9 @@ final class RecentCommits {
   private long finishedBytes;
   private long startIndex;
 
-  RecentCommits(Term term) {
-    this.term = term;
-    startIndex = term.getImage().journalIndex();
+  RecentCommits(MasterContext masterContext) {
+    this.masterContext = masterContext;
+    startIndex = masterContext.getImage().journalIndex();
   }
 
   void addCommit(Commit commit) {
@@ -43,10 +43,11 @@ final class RecentCommits {
   void finishTransaction(long txnId) {
     Commit commit = pendingByTxnId.remove(txnId);
     if (commit == null
-        || term.getHistory().getTransaction(txnId).getState() == TransactionState.ABORTED) {
+        || masterContext.getTransactionStore().getTransaction(txnId).getState()
+            == TransactionState.ABORTED) {
       return;
     }
-    finishedCommits.addFirst(new FinishedCommit(commit, term.getImage().journalIndex()));
+    finishedCommits.addFirst(new FinishedCommit(commit, masterContext.getImage().journalIndex()));
     finishedBytes += commit.getSerializedSize();
     while (finishedBytes > MAX_FINISHED_BYTES) {
       FinishedCommit oldest = finishedCommits.removeLast();

@@ -4,9 +4,9 @@ import io.yardmaster.cluster.proto.LoadFenceLease;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionManager {
   private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final Publisher publisher;
   private final TransactionMonitor monitor;
   private final RepairScheduler repairs;
@@ -48,7 +48,7 @@ public final class TransactionManager {
   private final FormerNames formerNames;
   private final CommitBarrier barrier;
   private final PrecommitLimit precommitLimit;
-  private final UnjournaledConflicts unjournaledConflicts;
+  private final LegacyConflictChecker unjournaledConflicts;
   private final Set<Long> proposedTxnIds = new HashSet<>();
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
@@ -72,27 +72,27 @@ public final class TransactionManager {
   }
 
   public TransactionManager(
-      Term term,
+      MasterContext masterContext,
       Publisher publisher,
       TransactionMonitor monitor,
       RepairScheduler repairs,
       NodeCommands nodeCommands) {
-    this.term = term;
+    this.masterContext = masterContext;
     this.publisher = publisher;
     this.monitor = monitor;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
-    fences = new LoadFences(term);
-    formerNames = new FormerNames(term);
-    barrier = new CommitBarrier(term);
-    precommitLimit = new PrecommitLimit(term);
-    unjournaledConflicts = new UnjournaledConflicts(term);
+    fences = new LoadFences(masterContext);
+    formerNames = new FormerNames(masterContext);
+    barrier = new CommitBarrier(masterContext);
+    precommitLimit = new PrecommitLimit(masterContext);
+    unjournaledConflicts = new LegacyConflictChecker(masterContext);
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
   public void start() {
     monitor.start();
-    term.getImage().unfinishedTransactions().values().stream()
+    masterContext.getImage().unfinishedTransactions().values().stream()
         .map(UnfinishedTransaction::getStatus)
         .sorted(Comparator.comparingLong(TransactionStatus::getJournalIndex))
         .forEach(status -> advanceTransaction(status.getTxnId()));
@@ -104,7 +104,7 @@ public final class TransactionManager {
    * run its argument when the command is replayed.
    */
   public void orderCommand(Command command, Consumer<Runnable> execution) {
-    if (!CatalogConflicts.needsBarrier(command, term.getImage())) {
+    if (!CatalogConflicts.needsBarrier(command, masterContext.getImage())) {
       // In flight, it would be missing from the image against which an exclusive command is
       // checked.
       barrier.runShared(() -> execution.accept(() -> {}));
@@ -112,7 +112,7 @@ public final class TransactionManager {
     }
     barrier.runExclusive(
         release -> {
-          Catalog before = term.getImage().catalog();
+          Catalog before = masterContext.getImage().catalog();
           execution.accept(
               () -> {
                 formerNames.recordCommand(command, before);
@@ -123,7 +123,8 @@ public final class TransactionManager {
   }
 
   private void abortIncompletePrecommits() {
-    CatalogConflicts.listRequiredAborts(term.getImage()).forEach(abort -> abort(abort, _ -> {}));
+    CatalogConflicts.listRequiredAborts(masterContext.getImage())
+        .forEach(abort -> abort(abort, _ -> {}));
   }
 
   public void commit(Commit commit, Consumer<Outcome> callback) {
@@ -164,8 +165,8 @@ public final class TransactionManager {
   /** Lets a committed transaction become visible without the rowsets that no replica holds. */
   public void discardLostRows(
       long txnId, Runnable onSuccess, Consumer<YardmasterException> onFailure) {
-    term.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
-    TransactionStatus status = term.getHistory().getTransaction(txnId);
+    masterContext.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
+    TransactionStatus status = masterContext.getTransactionStore().getTransaction(txnId);
     Consumer<String> refuseRequest =
         reason ->
             onFailure.accept(
@@ -179,12 +180,12 @@ public final class TransactionManager {
     } else {
       monitor.findDiscardRefusal(
           status,
-          refusal -> {
-            if (refusal.isEmpty()) {
-              term.propose(
+          rejection -> {
+            if (rejection.isEmpty()) {
+              masterContext.propose(
                   JournalRecord.newBuilder().setDiscardLostRowsTxnId(txnId), _ -> onSuccess.run());
             } else {
-              refuseRequest.accept(refusal.get());
+              refuseRequest.accept(rejection.get());
             }
           });
     }
@@ -192,7 +193,7 @@ public final class TransactionManager {
 
   public void abort(Abort abort, Consumer<Outcome> callback) {
     UnfinishedTransaction unfinished =
-        term.getImage().unfinishedTransactions().get(abort.getTxnId());
+        masterContext.getImage().unfinishedTransactions().get(abort.getTxnId());
     List<Long> nodeIds =
         unfinished == null ? abort.getNodeIdsList() : unfinished.getStaged().getNodeIdsList();
     propose(JournalRecord.newBuilder().setAbort(abort), nodeIds, callback);
@@ -200,7 +201,7 @@ public final class TransactionManager {
 
   /** Calls back with {@code VISIBLE} as soon as that holds, or else at the timeout. */
   public void awaitVisible(long txnId, Duration timeout, Consumer<TransactionState> callback) {
-    TransactionStatus status = term.getHistory().getTransaction(txnId);
+    TransactionStatus status = masterContext.getTransactionStore().getTransaction(txnId);
     TransactionState state = status.getState();
     if (state == TransactionState.VISIBLE) {
       callback.accept(state);
@@ -227,7 +228,7 @@ public final class TransactionManager {
                     holderAttemptId,
                     new ArrayList<>(),
                     new ArrayList<>(),
-                    term.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
+                    masterContext.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
     if (hold.holderAttemptId() != holderAttemptId) {
       hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, partitionIds, callback));
       return;
@@ -242,7 +243,7 @@ public final class TransactionManager {
   }
 
   private void awaitTableVisible(long tableId, Set<Long> partitionIds, Runnable callback) {
-    term.getImage().unfinishedTransactions().values().stream()
+    masterContext.getImage().unfinishedTransactions().values().stream()
         .map(UnfinishedTransaction::getStatus)
         .filter(
             status ->
@@ -278,7 +279,7 @@ public final class TransactionManager {
   }
 
   private void proposeCommitOrAbort(Commit commit, Consumer<Outcome> callback) {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     long txnId = commit.getTxnId();
     JournalRecord.Builder record =
         JournalRecord.newBuilder()
@@ -290,15 +291,15 @@ public final class TransactionManager {
       propose(record, nodeIds, callback);
       return;
     }
-    Optional<CommitRefusal> refusal = findRefusal(commit, record.build());
-    if (refusal.isPresent()) {
+    Optional<CommitRejection> rejection = findRejection(commit, record.build());
+    if (rejection.isPresent()) {
       abort(
           Abort.newBuilder()
               .setTxnId(txnId)
-              .setReason(refusal.get().reason())
+              .setReason(rejection.get().reason())
               .addAllNodeIds(nodeIds)
               .build(),
-          outcome -> callback.accept(refusal.get().describeOutcome(outcome)));
+          outcome -> callback.accept(rejection.get().describeOutcome(outcome)));
       return;
     }
     proposedTxnIds.add(txnId);
@@ -308,7 +309,7 @@ public final class TransactionManager {
         nodeIds,
         outcome -> {
           proposedTxnIds.remove(txnId);
-          if (!Term.isAccepted(outcome)) {
+          if (!MasterContext.isAccepted(outcome)) {
             advanceTransaction(txnId);
           }
           callback.accept(outcome);
@@ -319,33 +320,33 @@ public final class TransactionManager {
     Commit result = CatalogConflicts.removeUnusedNames(commit, image);
     return !result.hasMasterChecks()
         ? result
-        : UnjournaledConflicts.applyDescribedWrites(result, image).toBuilder()
+        : LegacyConflictChecker.applyDescribedWrites(result, image).toBuilder()
             .addAllReadVersions(CatalogConflicts.listUnknownPartitions(commit, image))
             .clearMasterChecks()
             .build();
   }
 
   /** The last check reserves rowsets. */
-  private Optional<CommitRefusal> findRefusal(Commit commit, JournalRecord record) {
-    return CommitRefusal.findRepeatedAttempts(commit, term.getHistory())
-        .or(() -> unjournaledConflicts.findConflict(commit).map(CommitRefusal::ofConflict))
+  private Optional<CommitRejection> findRejection(Commit commit, JournalRecord record) {
+    return CommitRejection.findRepeatedAttempts(commit, masterContext.getTransactionStore())
+        .or(() -> unjournaledConflicts.findConflict(commit).map(CommitRejection::ofConflict))
         .or(
             () ->
                 describeDivergence(commit.getPartitionsList())
                     .or(
                         () ->
                             CatalogConflicts.findRejectionReason(
-                                commit, term.getImage(), formerNames))
+                                commit, masterContext.getImage(), formerNames))
                     .or(() -> fences.findRejectionReason(commit))
                     .or(() -> findReplayDefect(record))
                     .or(() -> precommitLimit.tryReserveRowsets(commit))
-                    .map(CommitRefusal::ofReason));
+                    .map(CommitRejection::ofReason));
   }
 
   /** Returns a reason if the replay of {@code record} would stop every member. */
   private Optional<String> findReplayDefect(JournalRecord record) {
     try {
-      var _ = term.previewRecord(record);
+      var _ = masterContext.previewRecord(record);
       return Optional.empty();
     } catch (YardmasterException e) {
       return Optional.of("its record cannot be replayed: " + e.getMessage());
@@ -378,11 +379,12 @@ public final class TransactionManager {
                     .formatted(record.getTxnId(), refusalReason.get()))
             .build();
     // A deposed master finds no copy either, because it ignores the replies of a later epoch.
-    term.confirmLeadership(() -> callback.accept(rejection));
+    masterContext.confirmLeadership(() -> callback.accept(rejection));
   }
 
   private @Nullable UnfinishedTransaction findPrecommitted(long txnId) {
-    UnfinishedTransaction transaction = term.getImage().unfinishedTransactions().get(txnId);
+    UnfinishedTransaction transaction =
+        masterContext.getImage().unfinishedTransactions().get(txnId);
     return transaction != null
             && transaction.getStatus().getState() == TransactionState.PRECOMMITTED
         ? transaction
@@ -401,7 +403,7 @@ public final class TransactionManager {
 
   private void propose(
       JournalRecord.Builder record, List<Long> writtenNodeIds, Consumer<Outcome> callback) {
-    term.propose(
+    masterContext.propose(
         record,
         outcome -> {
           TransactionStatus status = outcome.getTransaction();
@@ -416,7 +418,7 @@ public final class TransactionManager {
   /** A commit lists only the nodes that had answered, so the layouts supply the slower ones. */
   private void discardRowsets(TransactionStatus status, List<Long> writtenNodeIds) {
     LongSet nodeIds = new LongOpenHashSet(writtenNodeIds);
-    for (WrittenTablet written : WrittenTablet.listTablets(term.getImage(), status)) {
+    for (WrittenTablet written : WrittenTablet.listTablets(masterContext.getImage(), status)) {
       written.tablet().replicas().forEach(replica -> nodeIds.add(replica.nodeId()));
     }
     nodeIds.forEach(nodeId -> nodeCommands.abortTransactions(nodeId, List.of(status.getTxnId())));
@@ -424,7 +426,8 @@ public final class TransactionManager {
 
   /** Idempotent. Reads the image, because a later record of the same entry may have applied. */
   private void advanceTransaction(long txnId) {
-    UnfinishedTransaction transaction = term.getImage().unfinishedTransactions().get(txnId);
+    UnfinishedTransaction transaction =
+        masterContext.getImage().unfinishedTransactions().get(txnId);
     if (transaction != null
         && transaction.getStatus().getState() == TransactionState.PRECOMMITTED) {
       precommitLimit.countRowsets(transaction);
@@ -433,7 +436,7 @@ public final class TransactionManager {
       precommitTimers.computeIfAbsent(
           txnId,
           _ ->
-              term.schedule(
+              masterContext.schedule(
                   Duration.ofMillis(transaction.getPrecommitTimeoutMillis()),
                   () -> abort(expiry, _ -> {})));
       return;

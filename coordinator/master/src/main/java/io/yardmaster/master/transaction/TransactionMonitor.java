@@ -3,14 +3,14 @@ package io.yardmaster.master.transaction;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.TransactionObservation.TabletCopies;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.WrittenTablet;
@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks that the nodes still hold the rowsets of unfinished transactions. It requests the repair
- * of those with a backup, and reports the rest.
+ * of those with a redo log, and reports the rest.
  */
 public final class TransactionMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -49,15 +49,18 @@ public final class TransactionMonitor {
 
   private record TabletLocations(MetadataImage image, ListMultimap<Long, Long> tabletIdsByNode) {}
 
-  private final Term term;
+  private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private Findings findings = new Findings(Map.of(), 0, List.of());
 
   public TransactionMonitor(
-      Term term, NodeMonitor nodes, RepairScheduler repairs, NodeCommands nodeCommands) {
-    this.term = term;
+      MasterContext masterContext,
+      NodeMonitor nodes,
+      RepairScheduler repairs,
+      NodeCommands nodeCommands) {
+    this.masterContext = masterContext;
     this.nodes = nodes;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
@@ -78,7 +81,7 @@ public final class TransactionMonitor {
     }
     TransactionStatus status = transaction.getStatus();
     observeTablets(
-        locateTablets(List.of(status), term.getImage()),
+        locateTablets(List.of(status), masterContext.getImage()),
         observation -> observation.findTabletWithoutCopy(status).isEmpty(),
         observation ->
             callback.accept(
@@ -90,7 +93,7 @@ public final class TransactionMonitor {
   /** Calls back with the reason why no rows of {@code transaction} may be discarded, if any. */
   void findDiscardRefusal(TransactionStatus transaction, Consumer<Optional<String>> callback) {
     observeTablets(
-        locateTablets(List.of(transaction), term.getImage()),
+        locateTablets(List.of(transaction), masterContext.getImage()),
         _ -> false,
         observation -> {
           List<TabletCopies> lostTablets =
@@ -125,7 +128,7 @@ public final class TransactionMonitor {
   }
 
   private boolean hasAcknowledgedMajorities(UnfinishedTransaction transaction) {
-    MetadataImage image = term.getImage();
+    MetadataImage image = masterContext.getImage();
     StagedAcknowledgments acknowledgments =
         new StagedAcknowledgments(transaction.getStaged(), image.nodes());
     return WrittenTablet.listTablets(image, transaction.getStatus()).stream()
@@ -144,12 +147,12 @@ public final class TransactionMonitor {
    * Skips the transactions younger than the interval, whose slowest replica may still be writing.
    */
   private void scheduleCheck() {
-    long journalIndex = term.getImage().journalIndex();
-    term.schedule(
+    long journalIndex = masterContext.getImage().journalIndex();
+    masterContext.schedule(
         INTERVAL,
         () ->
             checkTransactions(
-                term.getImage().unfinishedTransactions().values().stream()
+                masterContext.getImage().unfinishedTransactions().values().stream()
                     .filter(transaction -> !JournaledPrecommits.isJournaled(transaction))
                     .map(UnfinishedTransaction::getStatus)
                     .filter(status -> status.getJournalIndex() <= journalIndex)
@@ -157,8 +160,8 @@ public final class TransactionMonitor {
   }
 
   private void checkTransactions(List<TransactionStatus> transactions) {
-    MetadataImage image = term.getImage();
-    term.computeInBackground(
+    MetadataImage image = masterContext.getImage();
+    masterContext.computeInBackground(
         () -> locateTablets(transactions, image),
         locations -> checkTablets(transactions, locations));
   }
@@ -169,7 +172,7 @@ public final class TransactionMonitor {
         _ -> false,
         observation -> {
           Set<Long> expiredNodeIds = listExpiredNodeIds();
-          term.computeInBackground(
+          masterContext.computeInBackground(
               () -> evaluateObservation(transactions, observation, expiredNodeIds),
               this::reportFindings);
         });
@@ -189,7 +192,7 @@ public final class TransactionMonitor {
       List<TabletCopies> lostTablets =
           listLostTablets(transaction, degraded.stream(), observation, expiredNodeIds);
       if (!degraded.isEmpty()
-          && observation.mayHaveBackup(transaction.getTxnId(), expiredNodeIds)) {
+          && observation.mayHaveRedoLog(transaction.getTxnId(), expiredNodeIds)) {
         degraded.forEach(tablet -> restorableTabletsById.put(tablet.tabletId(), tablet));
       }
       findTabletWithoutBase(lostTablets)
@@ -233,11 +236,11 @@ public final class TransactionMonitor {
 
   private void reportFindings(Findings next) {
     Sets.difference(findings.alertsByTxnId().entrySet(), next.alertsByTxnId().entrySet())
-        .forEach(outdated -> term.clearAlert(getAlertKey(outdated.getKey())));
+        .forEach(outdated -> masterContext.clearAlert(getAlertKey(outdated.getKey())));
     next.alertsByTxnId()
         .forEach(
             (txnId, message) ->
-                term.raiseAlert(
+                masterContext.raiseAlert(
                     getAlertKey(txnId),
                     image -> image.unfinishedTransactions().containsKey(txnId),
                     message));
@@ -252,7 +255,7 @@ public final class TransactionMonitor {
     return "unreplicated transaction " + txnId;
   }
 
-  /** Returns the {@code tablets} whose rowset neither a replica nor the backup can restore. */
+  /** Returns the {@code tablets} whose rowset neither a replica nor the redo log can restore. */
   private static List<TabletCopies> listLostTablets(
       TransactionStatus transaction,
       Stream<TabletCopies> tablets,
@@ -265,12 +268,12 @@ public final class TransactionMonitor {
         .filter(
             tablet ->
                 !tablet.hasVisibleVersion()
-                    || !observation.mayHaveBackup(transaction.getTxnId(), expiredNodeIds))
+                    || !observation.mayHaveRedoLog(transaction.getTxnId(), expiredNodeIds))
         .toList();
   }
 
   private Set<Long> listExpiredNodeIds() {
-    return Set.copyOf(Sets.filter(term.getImage().nodes().keySet(), nodes::isExpired));
+    return Set.copyOf(Sets.filter(masterContext.getImage().nodes().keySet(), nodes::isExpired));
   }
 
   private static TabletLocations locateTablets(
@@ -281,8 +284,8 @@ public final class TransactionMonitor {
             status ->
                 Stream.concat(
                     WrittenTablet.listTablets(image, status).stream().map(WrittenTablet::tablet),
-                    PrecommitBackups.findBackup(image, status.getTxnId()).stream()
-                        .map(backup -> backup.layout().getTablet(0))))
+                    PrecommitRedoLogs.findRedoLog(image, status.getTxnId()).stream()
+                        .map(redoLog -> redoLog.layout().getTablet(0))))
         .distinct()
         .forEach(
             tablet ->

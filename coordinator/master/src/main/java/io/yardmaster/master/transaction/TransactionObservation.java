@@ -3,7 +3,7 @@ package io.yardmaster.master.transaction;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -87,10 +87,12 @@ record TransactionObservation(
     return Optional.empty();
   }
 
-  /** Returns whether the backup of {@code txnId} was observed, or is on a node that may return. */
-  boolean mayHaveBackup(long txnId, Set<Long> expiredNodeIds) {
-    return PrecommitBackups.findBackup(image, txnId).stream()
-        .flatMap(backup -> backup.layout().getTablet(0).replicas().stream())
+  /**
+   * Returns whether the redo log of {@code txnId} was observed, or is on a node that may return.
+   */
+  boolean mayHaveRedoLog(long txnId, Set<Long> expiredNodeIds) {
+    return PrecommitRedoLogs.findRedoLog(image, txnId).stream()
+        .flatMap(redoLog -> redoLog.layout().getTablet(0).replicas().stream())
         .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
         .anyMatch(
             replica -> {
@@ -99,7 +101,7 @@ record TransactionObservation(
                   ? unobservedNodeIds.contains(replica.nodeId())
                       && !expiredNodeIds.contains(replica.nodeId())
                   : !observed.info().getCorrupt()
-                      && observed.info().getContiguousVersion() >= PrecommitBackups.VERSION;
+                      && observed.info().getContiguousVersion() >= PrecommitRedoLogs.VERSION;
             });
   }
 
@@ -119,7 +121,7 @@ record TransactionObservation(
     int missingCount = 0;
     List<Long> unobservedIds = new ArrayList<>();
     long highestVersion = Partition.INITIAL_VERSION;
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+    for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       if (!layout.isWritable(slot)) {
         continue;
       }

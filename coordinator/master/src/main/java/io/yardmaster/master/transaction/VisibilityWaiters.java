@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.master.term.Term;
+import io.yardmaster.master.context.MasterContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
@@ -11,12 +11,12 @@ import java.util.function.Consumer;
 
 /** The callers that wait for transactions to become visible, each with its own timeout. */
 final class VisibilityWaiters {
-  private final Term term;
+  private final MasterContext masterContext;
   private final Long2ObjectMap<Map<Consumer<Boolean>, EventLoop.Cancellable>> timersByTxnId =
       new Long2ObjectOpenHashMap<>();
 
-  VisibilityWaiters(Term term) {
-    this.term = term;
+  VisibilityWaiters(MasterContext masterContext) {
+    this.masterContext = masterContext;
   }
 
   void addWaiter(long txnId, Duration timeout, Consumer<Boolean> callback) {
@@ -24,7 +24,7 @@ final class VisibilityWaiters {
         timersByTxnId.computeIfAbsent(txnId, _ -> new LinkedHashMap<>());
     timers.put(
         callback,
-        term.schedule(
+        masterContext.schedule(
             timeout,
             () -> {
               timers.remove(callback);

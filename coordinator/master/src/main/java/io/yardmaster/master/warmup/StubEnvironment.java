@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
-import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;

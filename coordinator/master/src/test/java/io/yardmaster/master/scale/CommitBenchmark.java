@@ -69,7 +69,7 @@ final class CommitBenchmark {
         hasTabletCounters,
         cost.cpuMillis() * 1_000 / LOAD_COUNT,
         stateMachine
-            .getHistory(stateMachine.getImage())
+            .getTransactionStore(stateMachine.getImage())
             .getTransaction(LOAD_COUNT)
             .getSerializedSize());
   }

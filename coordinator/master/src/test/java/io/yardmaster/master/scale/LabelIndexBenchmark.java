@@ -5,8 +5,8 @@ import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal.ClusterSize;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.io.IOException;
@@ -55,15 +55,15 @@ final class LabelIndexBenchmark {
     new SyntheticJournal(stateMachine).createCluster(ClusterSize.CUSTOMER, /* groupSize= */ 1);
     MetadataImage image = stateMachine.getImage();
     long databaseId = image.catalog().listDatabases().getFirst().id();
-    History history = stateMachine.getHistory(image);
+    TransactionStore transactionStore = stateMachine.getTransactionStore(image);
     SplittableRandom random = new SplittableRandom(1);
     for (long number = 1; number <= labelCount; number++) {
       UUID label = new UUID(Long.divideUnsigned(-1, labelCount) * number, random.nextLong());
-      history.putLabel(
+      transactionStore.putLabel(
           LoadLabel.newBuilder().setLabel(label.toString()).setAttemptId(random.nextLong()).build(),
           TransactionStatus.newBuilder().setDatabaseId(databaseId).setTxnId(number).build());
       if (number % LABELS_PER_WRITE == 0 || number == labelCount) {
-        history.store().flush(image.journalIndex());
+        transactionStore.store().flush(image.journalIndex());
       }
     }
     stateMachine.captureSnapshot().writeTo(Files.createDirectory(snapshot));

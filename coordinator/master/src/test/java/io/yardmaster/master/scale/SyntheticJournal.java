@@ -135,7 +135,9 @@ public final class SyntheticJournal {
     StagedReplicas.Builder staged = commit.getStagedBuilder().setReplicaIdLimit(image.nextId());
     TabletLayout layout = partition.layout();
     IntStream.of(partition.listWrittenBuckets(commit.getPartitions(0)))
-        .flatMap(bucket -> IntStream.range(layout.getFirstSlot(bucket), layout.getEndSlot(bucket)))
+        .flatMap(
+            bucket ->
+                IntStream.range(layout.getFirstReplicaIndex(bucket), layout.getEndSlot(bucket)))
         .mapToLong(layout::getNodeId)
         .distinct()
         .mapToObj(image::getNode)

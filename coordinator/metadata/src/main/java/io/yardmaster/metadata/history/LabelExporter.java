@@ -11,14 +11,14 @@ import java.util.stream.Stream;
 
 /** Describes the labels of one scan for a manifest. Not thread-safe. */
 final class LabelExporter {
-  private final History history;
+  private final TransactionStore transactionStore;
   private final MetadataImage image;
-  private final LoadLocator locator;
+  private final LabelLineageResolver locator;
 
-  LabelExporter(History history) {
-    this.history = history;
-    image = history.image();
-    locator = new LoadLocator(history);
+  LabelExporter(TransactionStore transactionStore) {
+    this.transactionStore = transactionStore;
+    image = transactionStore.image();
+    locator = new LabelLineageResolver(transactionStore);
   }
 
   /** A manifest omits a purged table's pre-commit, without which its label would be visible. */
@@ -55,7 +55,8 @@ final class LabelExporter {
       return label.getPossiblyRemoved();
     }
     TransactionStatus load =
-        LoadLocator.restrictToLabel(history.getTransaction(label.getTxnId()), label);
+        LabelLineageResolver.restrictToLabel(
+            transactionStore.getTransaction(label.getTxnId()), label);
     // An imported load has no partitions, so nothing would report the drop of a temporary one.
     if (load.getPartitionsList().stream()
         .flatMap(write -> Stream.ofNullable(image.partitions().get(write.getPartitionId())))

@@ -72,14 +72,14 @@ record ClusterReplay(MetadataDelta delta) {
             .build();
     delta.cluster = delta.cluster.toBuilder().setNextTxnId(block.getEndTxnId()).build();
     delta.idBlocks = delta.idBlocks.plus(block.getCoordinatorAddress(), block);
-    new PrecommitBackupReplay(delta).purgeOrphanedBackups();
+    new PrecommitRedoLogReplay(delta).purgeOrphanedRedoLogs();
     return firstTxnId;
   }
 
   void closeIdBlock(IdBlock block) {
     if (block.equals(delta.idBlocks.get(block.getCoordinatorAddress()))) {
       delta.idBlocks = delta.idBlocks.minus(block.getCoordinatorAddress());
-      new PrecommitBackupReplay(delta).purgeOrphanedBackups();
+      new PrecommitRedoLogReplay(delta).purgeOrphanedRedoLogs();
     }
   }
 }

@@ -34,11 +34,13 @@ record ImportReplay(MetadataDelta delta) {
     bindJournal(step);
     switch (step.getKindCase()) {
       case LABELS ->
-          delta.writeHistory(
-              history ->
-                  history.putImportedLabels(step.getLabels().getLabelsList(), delta.timeMillis));
+          delta.writeTransactionStore(
+              transactionStore ->
+                  transactionStore.putImportedLabels(
+                      step.getLabels().getLabelsList(), delta.timeMillis));
       case IMAGE_CHUNK ->
-          delta.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
+          delta.writeTransactionStore(
+              transactionStore -> transactionStore.putImageChunk(step.getImageChunk()));
       case FINISH -> finishImport(step.getFinish());
       case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(step, "import step");
     }
@@ -98,8 +100,10 @@ record ImportReplay(MetadataDelta delta) {
     if (image.cluster().getCutOverFinal()) {
       delta.toImage().requireFeature(Feature.FINAL_CUT_OVER, "A manifest of format_version=2");
     }
-    if (image.cluster().getPrecommitBackupsCount() > 0) {
-      delta.toImage().requireFeature(Feature.PRECOMMIT_BACKUPS, "Importing a pre-commit's backup");
+    if (image.cluster().getPrecommitRedoLogsCount() > 0) {
+      delta
+          .toImage()
+          .requireFeature(Feature.PRECOMMIT_REDO_LOGS, "Importing a pre-commit's backup");
     }
     // The epoch stays below the fence until the master has begun its term again.
     delta.cluster =
@@ -128,21 +132,21 @@ record ImportReplay(MetadataDelta delta) {
     delta.putTransaction(transaction);
     TransactionStatus status = transaction.getStatus();
     if (status.getState() == TransactionState.COMMITTED) {
-      delta.writeHistory(history -> history.putDecision(status));
+      delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
     for (long txnId : transaction.getPrecommitTxnIdsList()) {
       TransactionStatus precommit =
-          delta.history.getTransaction(txnId).toBuilder()
+          delta.transactionStore.getTransaction(txnId).toBuilder()
               .setState(TransactionState.COMMITTED)
               .setSharedTxnId(status.getTxnId())
               .build();
-      delta.writeHistory(history -> history.putDecision(precommit));
+      delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(precommit));
     }
   }
 
   private ByteString getChunk(ByteString hash) {
     return delta
-        .history
+        .transactionStore
         .findImageChunk(hash)
         .orElseThrow(
             () ->

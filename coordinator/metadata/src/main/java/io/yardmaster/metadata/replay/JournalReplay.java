@@ -7,8 +7,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -42,17 +42,18 @@ public final class JournalReplay {
     FeatureLevel.checkFormatVersion(entry.getFormatVersion());
     VersionedStore versionedStore = new VersionedStore(store, image.journalIndex());
     MetadataImage currentImage =
-        new MetadataDelta(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
+        new MetadataDelta(new TransactionStore(versionedStore, image), index, /* timeMillis= */ 0)
+            .accept();
     List<Outcome> outcomes = new ArrayList<>(entry.getRecordsCount());
     List<VersionChange> versionChanges = new ArrayList<>();
     for (JournalRecord record : entry.getRecordsList()) {
-      History history = new History(versionedStore, currentImage);
+      TransactionStore transactionStore = new TransactionStore(versionedStore, currentImage);
       ByteString requestId = record.getCommand().getRequestId();
       Outcome outcome =
-          requestId.isEmpty() ? null : history.findCommandOutcome(requestId).orElse(null);
+          requestId.isEmpty() ? null : transactionStore.findCommandOutcome(requestId).orElse(null);
       if (outcome == null) {
         try {
-          MetadataDelta delta = new MetadataDelta(history, index, entry.getTimeMillis());
+          MetadataDelta delta = new MetadataDelta(transactionStore, index, entry.getTimeMillis());
           outcome = applyRecord(delta, term, record);
           currentImage = delta.accept();
           versionChanges.addAll(delta.versionChanges);
@@ -62,21 +63,22 @@ public final class JournalReplay {
           outcome = toRejection(currentImage, e);
         }
         if (!requestId.isEmpty()) {
-          history.putCommandOutcome(requestId, outcome);
+          transactionStore.putCommandOutcome(requestId, outcome);
         }
       }
       outcomes.add(outcome);
-      currentImage = updateLabelChecksum(new History(versionedStore, currentImage));
+      currentImage = updateLabelChecksum(new TransactionStore(versionedStore, currentImage));
     }
     versionedStore.flush(index);
     return new AppliedEntry(currentImage, outcomes, versionChanges);
   }
 
   /** Returns whether replay would accept {@code change} as the next record. Changes nothing. */
-  public static boolean isAcceptable(History history, ReplicaChange change) {
+  public static boolean isAcceptable(TransactionStore transactionStore, ReplicaChange change) {
     try {
       new ReplicaReplay(
-              new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0),
+              new MetadataDelta(
+                  transactionStore, transactionStore.image().journalIndex(), /* timeMillis= */ 0),
               change)
           .applyChange();
       return true;
@@ -86,9 +88,10 @@ public final class JournalReplay {
   }
 
   /** Returns whether replay cannot tell which of the objects to recover was dropped last. */
-  public static boolean isAmbiguous(History history, Command.Recover command) {
+  public static boolean isAmbiguous(TransactionStore transactionStore, Command.Recover command) {
     return new RecycleReplay(
-            new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0))
+            new MetadataDelta(
+                transactionStore, transactionStore.image().journalIndex(), /* timeMillis= */ 0))
         .isAmbiguous(command);
   }
 
@@ -97,9 +100,11 @@ public final class JournalReplay {
    * {@code INTERNAL_ERROR} at a defect, so that the master fails one statement instead of stopping
    * every member.
    */
-  public static AppliedEntry previewRecord(History history, JournalRecord record, long timeMillis) {
+  public static AppliedEntry previewRecord(
+      TransactionStore transactionStore, JournalRecord record, long timeMillis) {
     try {
-      MetadataDelta delta = new MetadataDelta(history, history.image().journalIndex(), timeMillis);
+      MetadataDelta delta =
+          new MetadataDelta(transactionStore, transactionStore.image().journalIndex(), timeMillis);
       Outcome outcome = applyRecord(delta, /* term= */ 0, record);
       return new AppliedEntry(delta.toImage(), List.of(outcome));
     } catch (RuntimeException e) {
@@ -109,7 +114,8 @@ public final class JournalReplay {
             "Not journaling a record of kind={} that cannot be replayed", record.getKindCase(), e);
         throw exception;
       }
-      return new AppliedEntry(history.image(), List.of(toRejection(history.image(), e)));
+      return new AppliedEntry(
+          transactionStore.image(), List.of(toRejection(transactionStore.image(), e)));
     }
   }
 
@@ -117,13 +123,14 @@ public final class JournalReplay {
    * Makes the image depend on a record's label writes, so that its digest covers them too. The
    * result does not depend on how records are batched into entries.
    */
-  private static MetadataImage updateLabelChecksum(History history) {
-    long hash = history.hashNewLabels();
-    if (hash == 0 || !history.image().supports(Feature.METADATA_DIGEST)) {
-      return history.image();
+  private static MetadataImage updateLabelChecksum(TransactionStore transactionStore) {
+    long hash = transactionStore.hashNewLabels();
+    if (hash == 0 || !transactionStore.image().supports(Feature.METADATA_DIGEST)) {
+      return transactionStore.image();
     }
     MetadataDelta delta =
-        new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0);
+        new MetadataDelta(
+            transactionStore, transactionStore.image().journalIndex(), /* timeMillis= */ 0);
     long checksum = delta.cluster.getLabelChecksum() + hash;
     delta.cluster = delta.cluster.toBuilder().setLabelChecksum(checksum).build();
     return delta.accept();
@@ -217,9 +224,9 @@ public final class JournalReplay {
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case FINALIZE_CUT_OVER -> new ImportReplay(delta).finalizeCutOver();
-      case CREATE_PRECOMMIT_BACKUP ->
+      case CREATE_PRECOMMIT_REDO_LOG ->
           objectId =
-              new PrecommitBackupReplay(delta).createBackup(command.getCreatePrecommitBackup());
+              new PrecommitRedoLogReplay(delta).createRedoLog(command.getCreatePrecommitRedoLog());
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
       case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");

@@ -40,7 +40,8 @@ record JournaledPrecommitReplay(MetadataDelta delta) {
                 LabelStatus.newBuilder()
                     .setLabel(label.getLabel())
                     .setTxnId(label.getPrecommitTxnId())
-                    .setState(delta.history.getTransaction(label.getPrecommitTxnId()).getState())
+                    .setState(
+                        delta.transactionStore.getTransaction(label.getPrecommitTxnId()).getState())
                     .build())
         .toList();
   }
@@ -82,7 +83,7 @@ record JournaledPrecommitReplay(MetadataDelta delta) {
               .build();
       new SumBoundReplay(delta).commitPrecommitted(status);
       delta.removeTransaction(txnId);
-      delta.writeHistory(history -> history.putDecision(status));
+      delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
     delta.putTransaction(
         getUnfinished(sharedTxnId).toBuilder().addAllPrecommitTxnIds(txnIds).build());

@@ -8,7 +8,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -40,23 +40,23 @@ record LabelReplay(MetadataDelta delta) {
 
   private void joinLineage(long tableId, long predecessorId, boolean isSwappedOut) {
     inheritEvents(tableId, predecessorId);
-    MetadataImage before = delta.history.image();
+    MetadataImage before = delta.transactionStore.image();
     TableEvents ownEvents =
         before.supports(Feature.LABEL_LINEAGES)
             ? before.catalog().getTable(tableId).events()
             : TableEvents.getDefaultInstance();
     TableLineage lineage =
         TableLineage.newBuilder()
-            .setOriginalTableId(delta.history.getOriginalTableId(predecessorId))
+            .setOriginalTableId(delta.transactionStore.getOriginalTableId(predecessorId))
             .setSwappedOut(isSwappedOut)
             .setTruncateIndex(ownEvents.getTruncateIndex())
             .setPartitionRemovalIndex(ownEvents.getPartitionRemovalIndex())
             .build();
-    delta.writeHistory(history -> history.putLineage(tableId, lineage));
+    delta.writeTransactionStore(transactionStore -> transactionStore.putLineage(tableId, lineage));
   }
 
   private void inheritEvents(long tableId, long predecessorId) {
-    MetadataImage before = delta.history.image();
+    MetadataImage before = delta.transactionStore.image();
     TableEvents.Builder events =
         before.supports(Feature.LABEL_LINEAGES)
             ? before.catalog().getTable(predecessorId).events().toBuilder()
@@ -137,8 +137,9 @@ record LabelReplay(MetadataDelta delta) {
   void recordOverwrite(Command.ReplacePartitions command) {
     if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
       for (Command.ReplacePartitions.Removal removal : command.getRemovalsList()) {
-        delta.writeHistory(
-            history -> history.putOverwrite(removal.getPartitionId(), delta.journalIndex));
+        delta.writeTransactionStore(
+            transactionStore ->
+                transactionStore.putOverwrite(removal.getPartitionId(), delta.journalIndex));
       }
     }
   }
@@ -149,7 +150,7 @@ record LabelReplay(MetadataDelta delta) {
     LabelRelease release = createRelease(database, command.getForce());
     if (command.hasLabel()) {
       delta
-          .history
+          .transactionStore
           .findLabel(database.id(), command.getLabel())
           .ifPresent(label -> releaseLabel(database, label, release));
       return;
@@ -174,21 +175,23 @@ record LabelReplay(MetadataDelta delta) {
         label.getTxnId(),
         label.getState());
     require(
-        label.getState() == TransactionState.ABORTED || !delta.history.keepsLabel(release, label),
+        label.getState() == TransactionState.ABORTED
+            || !delta.transactionStore.keepsLabel(release, label),
         ErrorCode.INVALID_ARGUMENT,
         "Cannot release label=%s: its table may still be used or recovered. Add FORCE to let a retry load its rows a second time",
         label.getLabel());
-    delta.writeHistory(history -> history.removeLabel(database.id(), label.getLabel()));
+    delta.writeTransactionStore(
+        transactionStore -> transactionStore.removeLabel(database.id(), label.getLabel()));
   }
 
   private LabelRelease createRelease(Database database, boolean force) {
     Set<Long> keptTableIds = new TreeSet<>();
     if (!force) {
-      keptTableIds.add(History.UNKNOWN_TABLE_ID);
+      keptTableIds.add(TransactionStore.UNKNOWN_TABLE_ID);
       for (Table table : delta.catalog.tables().values()) {
         if (table.databaseId() == database.id()) {
           keptTableIds.add(table.id());
-          keptTableIds.add(delta.history.getOriginalTableId(table.id()));
+          keptTableIds.add(delta.transactionStore.getOriginalTableId(table.id()));
         }
       }
     }

@@ -10,7 +10,7 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
@@ -47,15 +47,15 @@ final class MetadataDelta {
   PSortedMap<String, IdBlock> idBlocks;
 
   /** The history before this record. */
-  final History history;
+  final TransactionStore transactionStore;
 
   final List<VersionChange> versionChanges = new ArrayList<>();
 
-  private final List<Consumer<History>> historyWrites = new ArrayList<>();
+  private final List<Consumer<TransactionStore>> transactionStoreWrites = new ArrayList<>();
 
-  MetadataDelta(History history, long journalIndex, long timeMillis) {
-    MetadataImage image = history.image();
-    this.history = history;
+  MetadataDelta(TransactionStore transactionStore, long journalIndex, long timeMillis) {
+    MetadataImage image = transactionStore.image();
+    this.transactionStore = transactionStore;
     this.journalIndex = journalIndex;
     this.timeMillis = timeMillis;
     cluster = image.cluster();
@@ -120,7 +120,7 @@ final class MetadataDelta {
     partitions = partitions.minus(partitionId);
     removeDivergedReplicas(diverged -> diverged.getPartitionId() == partitionId);
     removeOutdatedReplicas(outdated -> outdated.getPartitionId() == partitionId);
-    writeHistory(
+    writeTransactionStore(
         store ->
             IntStream.range(0, layout.getSlotCount())
                 .mapToLong(layout::getReplicaId)
@@ -166,13 +166,13 @@ final class MetadataDelta {
   }
 
   /** Defers {@code write} until the record is accepted. */
-  void writeHistory(Consumer<History> write) {
-    historyWrites.add(write);
+  void writeTransactionStore(Consumer<TransactionStore> write) {
+    transactionStoreWrites.add(write);
   }
 
   /** Accepts the record, and returns the image after it. */
   MetadataImage accept() {
-    historyWrites.forEach(write -> write.accept(history));
+    transactionStoreWrites.forEach(write -> write.accept(transactionStore));
     return toImage();
   }
 

@@ -103,7 +103,8 @@ final class ReplicaReplay {
   private Tablet quarantineReplica(Replica replica) {
     if (delta.toImage().supports(Feature.QUARANTINE_CAUSES)) {
       boolean isOnlyCorrupt = change.getIsCorrupt() && replica.state() != ReplicaState.QUARANTINED;
-      delta.writeHistory(history -> history.putQuarantineCause(replica.id(), isOnlyCorrupt));
+      delta.writeTransactionStore(
+          transactionStore -> transactionStore.putQuarantineCause(replica.id(), isOnlyCorrupt));
     }
     return tablet.withReplica(replica.withState(ReplicaState.QUARANTINED));
   }
@@ -127,7 +128,7 @@ final class ReplicaReplay {
     TabletLayout remaining = replaceTablet(remainingTablet);
     int bucket = change.getBucket();
     long completeCount =
-        IntStream.range(remaining.getFirstSlot(bucket), remaining.getEndSlot(bucket))
+        IntStream.range(remaining.getFirstReplicaIndex(bucket), remaining.getEndSlot(bucket))
             .filter(slot -> remaining.isVoting(slot) && isComplete(remaining, slot))
             .count();
     // A replica that does not vote is in no majority. It may go as long as a full copy stays, which
@@ -141,7 +142,8 @@ final class ReplicaReplay {
         completeCount,
         tablet.id(),
         requiredCount);
-    delta.writeHistory(history -> history.putRetiredReplica(replica.id()));
+    delta.writeTransactionStore(
+        transactionStore -> transactionStore.putRetiredReplica(replica.id()));
     delta.removeDivergedReplicas(diverged -> diverged.getReplicaId() == replica.id());
     delta.removeOutdatedReplicas(
         outdated ->

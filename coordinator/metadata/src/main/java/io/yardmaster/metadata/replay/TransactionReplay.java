@@ -10,7 +10,7 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.PartitionWrites;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
@@ -36,11 +36,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides commits (S4), aborts (S5) and visibility (S6). */
 record TransactionReplay(MetadataDelta delta) {
-  private record Refusal(AbortCause cause, String reason) {}
+  private record Rejection(AbortCause cause, String reason) {}
 
   Outcome commit(Commit commit) {
     new JournaledPrecommitReplay(delta).checkFeatureLevel(commit);
-    TransactionStatus previous = delta.history.getTransaction(commit.getTxnId());
+    TransactionStatus previous = delta.transactionStore.getTransaction(commit.getTxnId());
     if (previous.getState() != TransactionState.UNKNOWN) {
       // A retry after a lost reply needs the labels too.
       return toOutcome(
@@ -59,9 +59,9 @@ record TransactionReplay(MetadataDelta delta) {
             .setFirstLabel(commit.getLabelsCount() == 0 ? "" : commit.getLabels(0).getLabel())
             .build();
     List<LabelStatus> takenLabels = findTakenLabels(databaseId, commit);
-    Optional<Refusal> refusal = findRefusal(commit, takenLabels);
-    if (refusal.isPresent()) {
-      return toOutcome(markAborted(status, refusal.get()), takenLabels);
+    Optional<Rejection> rejection = findRejection(commit, takenLabels);
+    if (rejection.isPresent()) {
+      return toOutcome(markAborted(status, rejection.get()), takenLabels);
     }
     if (JournaledPrecommitReplay.isSecondPhase(commit)) {
       // The pre-commits keep their labels, and have counted their sums.
@@ -74,13 +74,14 @@ record TransactionReplay(MetadataDelta delta) {
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
             : markCommitted(status, commit.getStaged());
-    delta.writeHistory(
-        history -> commit.getLabelsList().forEach(label -> history.putLabel(label, accepted)));
+    delta.writeTransactionStore(
+        transactionStore ->
+            commit.getLabelsList().forEach(label -> transactionStore.putLabel(label, accepted)));
     return toOutcome(accepted, List.of());
   }
 
   Outcome commitPrecommitted(CommitPrecommitted record) {
-    TransactionStatus status = delta.history.getTransaction(record.getTxnId());
+    TransactionStatus status = delta.transactionStore.getTransaction(record.getTxnId());
     if (status.getState() == TransactionState.PRECOMMITTED) {
       new JournaledPrecommitReplay(delta).requireNoUnwrittenRows(record.getTxnId());
       status =
@@ -92,7 +93,7 @@ record TransactionReplay(MetadataDelta delta) {
   }
 
   Outcome abort(Abort abort) {
-    TransactionStatus status = delta.history.getTransaction(abort.getTxnId());
+    TransactionStatus status = delta.transactionStore.getTransaction(abort.getTxnId());
     // An operator may abort a transaction that the coordinator before an adoption left staged.
     boolean precedesJournal = abort.getTxnId() < delta.cluster.getFirstTxnId();
     boolean isUndecided =
@@ -100,7 +101,7 @@ record TransactionReplay(MetadataDelta delta) {
             || (status.getState() == TransactionState.UNKNOWN
                 && (precedesJournal || delta.toImage().isIdBlockOpen(abort.getTxnId())));
     if (isUndecided) {
-      status = markAborted(status, new Refusal(AbortCause.REQUESTED, abort.getReason()));
+      status = markAborted(status, new Rejection(AbortCause.REQUESTED, abort.getReason()));
     }
     return toOutcome(status, List.of());
   }
@@ -113,7 +114,7 @@ record TransactionReplay(MetadataDelta delta) {
       TransactionStatus status =
           transaction.getStatus().toBuilder().setLostRowsDiscarded(true).build();
       putUnfinished(transaction.toBuilder().setStatus(status));
-      delta.writeHistory(history -> history.putDecision(status));
+      delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
   }
 
@@ -153,7 +154,7 @@ record TransactionReplay(MetadataDelta delta) {
         }
         Partition visible = partition.withNextVersionVisible(write, load);
         delta.putPartition(visible);
-        if (PrecommitBackups.isBackup(partition)) {
+        if (PrecommitRedoLogs.isRedoLog(partition)) {
           continue; // No query reads it.
         }
         delta.versionChanges.add(
@@ -168,7 +169,7 @@ record TransactionReplay(MetadataDelta delta) {
       }
     }
     delta.removeTransaction(txnId);
-    new PrecommitBackupReplay(delta).purgeBackup(txnId);
+    new PrecommitRedoLogReplay(delta).purgeRedoLog(txnId);
   }
 
   private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
@@ -176,12 +177,12 @@ record TransactionReplay(MetadataDelta delta) {
       return new JournaledPrecommitReplay(delta).findDecidedLabels(commit);
     }
     return commit.getLabelsList().stream()
-        .flatMap(label -> delta.history.findLabel(databaseId, label.getLabel()).stream())
+        .flatMap(label -> delta.transactionStore.findLabel(databaseId, label.getLabel()).stream())
         .filter(label -> label.getState() != TransactionState.ABORTED)
         .toList();
   }
 
-  private Optional<Refusal> findRefusal(Commit commit, List<LabelStatus> takenLabels) {
+  private Optional<Rejection> findRejection(Commit commit, List<LabelStatus> takenLabels) {
     if (!takenLabels.isEmpty()) {
       return refuse(AbortCause.LABEL_TAKEN, "label=%s is taken", takenLabels.getFirst().getLabel());
     }
@@ -193,7 +194,7 @@ record TransactionReplay(MetadataDelta delta) {
       return refuse(
           AbortCause.ID_BLOCK_CLOSED, "the id block of txnId=%d is closed", commit.getTxnId());
     }
-    if (commit.getTableId() != PrecommitBackups.TABLE_ID
+    if (commit.getTableId() != PrecommitRedoLogs.TABLE_ID
         && delta.catalog.findTable(commit.getTableId()).isEmpty()) {
       return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
     }
@@ -213,13 +214,13 @@ record TransactionReplay(MetadataDelta delta) {
         .or(() -> findDeletionConflict(commit));
   }
 
-  private Optional<Refusal> findRowCountMismatch(Commit commit) {
+  private Optional<Rejection> findRowCountMismatch(Commit commit) {
     return new JournaledPrecommitReplay(delta).hasMatchingRowCounts(commit)
         ? Optional.empty()
         : refuse(AbortCause.REQUESTED, "its row counts differ from those of its pre-commits");
   }
 
-  private Optional<Refusal> findDeletionConflict(Commit commit) {
+  private Optional<Rejection> findDeletionConflict(Commit commit) {
     return new KeyDeletionReplay(delta)
         .findConflictingWrite(commit)
         .flatMap(
@@ -230,7 +231,7 @@ record TransactionReplay(MetadataDelta delta) {
                     write.getPartitionId()));
   }
 
-  private Optional<Refusal> findReadConflict(Commit commit) {
+  private Optional<Rejection> findReadConflict(Commit commit) {
     for (PartitionVersion read : commit.getReadVersionsList()) {
       Partition partition = findLivePartition(read.getPartitionId());
       if (partition == null || partition.committedVersion() != read.getVersion()) {
@@ -244,7 +245,7 @@ record TransactionReplay(MetadataDelta delta) {
     return Optional.empty();
   }
 
-  private Optional<Refusal> findUncheckedSum(Commit commit) {
+  private Optional<Rejection> findUncheckedSum(Commit commit) {
     return new SumBoundReplay(delta)
         .findUncheckedWrite(commit)
         .flatMap(
@@ -255,7 +256,7 @@ record TransactionReplay(MetadataDelta delta) {
                     write.getPartitionId()));
   }
 
-  private Optional<Refusal> findUnwritablePartition(Commit commit) {
+  private Optional<Rejection> findUnwritablePartition(Commit commit) {
     StagedAcknowledgments acknowledgments =
         new StagedAcknowledgments(commit.getStaged(), delta.nodes);
     for (PartitionWrite write : commit.getPartitionsList()) {
@@ -332,19 +333,19 @@ record TransactionReplay(MetadataDelta delta) {
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
     new CatalogReplay(delta).clearLoader(status.getTableId());
-    delta.writeHistory(history -> history.putDecision(status));
+    delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     return status;
   }
 
-  private TransactionStatus markAborted(TransactionStatus previous, Refusal refusal) {
+  private TransactionStatus markAborted(TransactionStatus previous, Rejection rejection) {
     TransactionStatus status =
         changeState(previous, TransactionState.ABORTED)
-            .setAbortCause(refusal.cause())
-            .setAbortReason(refusal.reason())
+            .setAbortCause(rejection.cause())
+            .setAbortReason(rejection.reason())
             .build();
     delta.removeTransaction(status.getTxnId());
-    new PrecommitBackupReplay(delta).purgeBackup(status.getTxnId());
-    delta.writeHistory(history -> history.putDecision(status));
+    new PrecommitRedoLogReplay(delta).purgeRedoLog(status.getTxnId());
+    delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     return status;
   }
 
@@ -364,8 +365,8 @@ record TransactionReplay(MetadataDelta delta) {
   }
 
   @FormatMethod
-  private static Optional<Refusal> refuse(AbortCause cause, String format, Object... arguments) {
-    return Optional.of(new Refusal(cause, format.formatted(arguments)));
+  private static Optional<Rejection> refuse(AbortCause cause, String format, Object... arguments) {
+    return Optional.of(new Rejection(cause, format.formatted(arguments)));
   }
 
   private static Outcome toOutcome(TransactionStatus status, List<LabelStatus> takenLabels) {

@@ -84,7 +84,7 @@ public final class ImageDecoder {
       case ACCOUNT -> accounts = accounts.withAccount(entry.getAccount());
       case DATABASE -> addDatabase(entry.getDatabase());
       case TABLE -> addTable(entry.getTable());
-      case PRECOMMIT_BACKUP -> addPartitions(entry.getPrecommitBackup());
+      case PRECOMMIT_REDO_LOG -> addPartitions(entry.getPrecommitRedoLog());
       case RECYCLED_OBJECT -> catalog = catalog.addToRecycleBin(entry.getRecycledObject());
       case TRANSACTION ->
           transactions =
@@ -140,13 +140,13 @@ public final class ImageDecoder {
   private static Partition decodePartition(
       ImageEntry.TableEntry table, ImageEntry.PartitionEntry entry) {
     List<Tablet> tablets = new ArrayList<>();
-    int firstSlot = 0;
+    int firstReplicaIndex = 0;
     for (int bucket = 0; bucket < entry.getTabletIdsCount(); bucket++) {
-      int endSlot = firstSlot + entry.getReplicaCounts(bucket);
+      int endSlot = firstReplicaIndex + entry.getReplicaCounts(bucket);
       tablets.add(
           new Tablet(
               entry.getTabletIds(bucket),
-              IntStream.range(firstSlot, endSlot)
+              IntStream.range(firstReplicaIndex, endSlot)
                   .mapToObj(
                       slot ->
                           new Replica(
@@ -154,7 +154,7 @@ public final class ImageDecoder {
                               entry.getNodeIds(slot),
                               entry.getReplicaStates(slot)))
                   .toList()));
-      firstSlot = endSlot;
+      firstReplicaIndex = endSlot;
     }
     List<Long> visibleVersions = entry.getVisibleTabletVersionsList();
     List<Long> committedVersions =

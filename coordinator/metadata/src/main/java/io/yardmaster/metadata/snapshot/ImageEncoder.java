@@ -10,7 +10,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -91,8 +91,8 @@ public final class ImageEncoder {
                     table ->
                         encodeTable(
                             catalog, table, partitionsByTable.getOrDefault(table.id(), List.of()))),
-            partitionsByTable.getOrDefault(PrecommitBackups.TABLE_ID, List.of()).stream()
-                .map(partition -> encodeBackup(image, partition)),
+            partitionsByTable.getOrDefault(PrecommitRedoLogs.TABLE_ID, List.of()).stream()
+                .map(partition -> encodeRedoLog(image, partition)),
             catalog.recycleBin().values().stream()
                 .map(object -> ImageEntry.newBuilder().setRecycledObject(object)),
             image.unfinishedTransactions().values().stream()
@@ -113,9 +113,9 @@ public final class ImageEncoder {
                 .setRecycled(catalog.recycleBin().containsKey(database.id())));
   }
 
-  private static ImageEntry.Builder encodeBackup(MetadataImage image, Partition partition) {
+  private static ImageEntry.Builder encodeRedoLog(MetadataImage image, Partition partition) {
     return ImageEntry.newBuilder()
-        .setPrecommitBackup(
+        .setPrecommitRedoLog(
             encodeTable(image.catalog(), image.getTableOf(partition), List.of(partition))
                 .getTable());
   }

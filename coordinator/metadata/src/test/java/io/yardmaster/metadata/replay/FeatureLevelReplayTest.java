@@ -74,7 +74,7 @@ class FeatureLevelReplayTest extends ReplayTestBase {
     raiseFeatureLevel(2);
     JournalRecord record = createDefectiveRecord().build();
 
-    assertThatThrownBy(() -> JournalReplay.previewRecord(getHistory(image), record, 0))
+    assertThatThrownBy(() -> JournalReplay.previewRecord(getTransactionStore(image), record, 0))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL_ERROR);
   }
 

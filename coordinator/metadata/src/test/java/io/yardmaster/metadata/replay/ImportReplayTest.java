@@ -7,8 +7,8 @@ import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ExportedLabels;
@@ -88,7 +88,7 @@ class ImportReplayTest extends ReplayTestBase {
     importChunks();
     finishImport();
 
-    assertThat(getHistory(image).streamLabels(databaseId, ""))
+    assertThat(getTransactionStore(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.COMMITTED, TransactionState.VISIBLE);
   }
@@ -107,10 +107,11 @@ class ImportReplayTest extends ReplayTestBase {
     importChunks();
     finishImport();
 
-    assertThat(getHistory(image).getTransaction(77).getState())
+    assertThat(getTransactionStore(image).getTransaction(77).getState())
         .isEqualTo(TransactionState.COMMITTED);
     markVisible(committedTxnId, Long.MAX_VALUE);
-    assertThat(getHistory(image).getTransaction(77).getState()).isEqualTo(TransactionState.VISIBLE);
+    assertThat(getTransactionStore(image).getTransaction(77).getState())
+        .isEqualTo(TransactionState.VISIBLE);
   }
 
   @Test
@@ -120,14 +121,14 @@ class ImportReplayTest extends ReplayTestBase {
     importLabel("precommitted", precommittedTxnId);
     importChunks();
     finishImport();
-    History historyBeforeAbort = getHistory(image);
+    TransactionStore historyBeforeAbort = getTransactionStore(image);
 
     abort(precommittedTxnId);
 
     assertThat(historyBeforeAbort.streamLabelsAfter(databaseId, ""))
         .extracting(ExportedLabel::getLabel, ExportedLabel::getTableId)
         .containsExactly(tuple("old", tableId), tuple("precommitted", tableId));
-    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+    assertThat(getTransactionStore(image).streamLabelsAfter(databaseId, ""))
         .extracting(ExportedLabel::getLabel)
         .containsExactly("old");
   }
@@ -143,7 +144,7 @@ class ImportReplayTest extends ReplayTestBase {
     assertThat(finishImport().getErrorCode()).isEmpty();
 
     assertThat(image.catalog()).isEqualTo(expectedCatalog).isNotEqualTo(exportedImage.catalog());
-    assertThat(getHistory(image).findLabel(databaseId, "late")).isEmpty();
+    assertThat(getTransactionStore(image).findLabel(databaseId, "late")).isEmpty();
   }
 
   @Test
@@ -177,7 +178,7 @@ class ImportReplayTest extends ReplayTestBase {
   void pagesPastLabelsThatAreNewerThanThePinnedImage() {
     importLabel("a", 71);
     importLabel("z", 72);
-    History pinnedHistory = getHistory(image);
+    TransactionStore pinnedHistory = getTransactionStore(image);
     IntStream.range(100, 2_600).forEach(txnId -> importLabel("b" + txnId, txnId));
 
     assertThat(pinnedHistory.streamLabelsAfter(databaseId, "a"))
@@ -208,7 +209,8 @@ class ImportReplayTest extends ReplayTestBase {
 
   private Outcome finishImport() {
     ImportStep.Builder step = ImportStep.newBuilder();
-    chunks.forEach(chunk -> step.getFinishBuilder().addChunkHashes(History.hashImageChunk(chunk)));
+    chunks.forEach(
+        chunk -> step.getFinishBuilder().addChunkHashes(TransactionStore.hashImageChunk(chunk)));
     return applyStep("manifest", step);
   }
 

@@ -145,7 +145,7 @@ class JournaledPrecommitReplayTest extends ReplayTestBase {
   private void assertState(TransactionState expectedState, TransactionStatus... precommits) {
     for (TransactionStatus precommit : precommits) {
       LabelStatus label =
-          getHistory(image).findLabel(databaseId, precommit.getFirstLabel()).orElseThrow();
+          getTransactionStore(image).findLabel(databaseId, precommit.getFirstLabel()).orElseThrow();
       assertThat(label.getTxnId()).isEqualTo(precommit.getTxnId());
       assertThat(label.getState()).isEqualTo(expectedState);
     }

@@ -6,7 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.LoadLocator;
+import io.yardmaster.metadata.history.LabelLineageResolver;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -170,7 +170,7 @@ class LabelInheritanceTest extends ReplayTestBase {
             image.unfinishedTransactions(),
             image.idBlocks());
 
-    assertThat(getHistory(countingImage).streamLabelsAfter(databaseId, "")).hasSize(20);
+    assertThat(getTransactionStore(countingImage).streamLabelsAfter(databaseId, "")).hasSize(20);
     assertThat(readCount).hasValue(1);
   }
 
@@ -182,7 +182,7 @@ class LabelInheritanceTest extends ReplayTestBase {
     truncateTable("staging");
     swapTables("events", "staging");
 
-    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+    assertThat(getTransactionStore(image).streamLabelsAfter(databaseId, ""))
         .map(ExportedLabel::getPossiblyRemoved)
         .containsExactly(true);
   }
@@ -225,7 +225,7 @@ class LabelInheritanceTest extends ReplayTestBase {
   }
 
   private boolean isExportedAsRemoved() {
-    return getHistory(image)
+    return getTransactionStore(image)
         .streamLabelsAfter(databaseId, "")
         .toList()
         .getFirst()
@@ -307,8 +307,10 @@ class LabelInheritanceTest extends ReplayTestBase {
     TransactionStatus transaction = commit(group);
     truncateTable("events", "p10");
 
-    assertThat(getHistory(image).streamLabels(databaseId, ""))
-        .map(label -> getPresence(LoadLocator.restrictToLabel(transaction, label), "events"))
+    assertThat(getTransactionStore(image).streamLabels(databaseId, ""))
+        .map(
+            label ->
+                getPresence(LabelLineageResolver.restrictToLabel(transaction, label), "events"))
         .containsExactly("PRESENT", "REMOVED", "PARTLY_REMOVED");
   }
 
@@ -391,11 +393,11 @@ class LabelInheritanceTest extends ReplayTestBase {
     execute(
         Command.newBuilder()
             .setReleaseLabels(Command.ReleaseLabels.newBuilder().setDatabase("freight")));
-    assertThat(getHistory(image).findLabel(databaseId, "batch")).isEmpty();
+    assertThat(getTransactionStore(image).findLabel(databaseId, "batch")).isEmpty();
 
     raiseFeatureLevel(3);
 
-    assertThat(getHistory(image).findLabel(databaseId, "batch")).isEmpty();
+    assertThat(getTransactionStore(image).findLabel(databaseId, "batch")).isEmpty();
   }
 
   @Test
@@ -457,7 +459,8 @@ class LabelInheritanceTest extends ReplayTestBase {
       swapTables("rebuilt", "next");
     }
 
-    ExportedLabel label = getHistory(image).streamLabelsAfter(databaseId, "").toList().getFirst();
+    ExportedLabel label =
+        getTransactionStore(image).streamLabelsAfter(databaseId, "").toList().getFirst();
 
     assertThat(label.getTableId()).isEqualTo(getTable("rebuilt").id());
     assertThat(label.getReplacedTableIdsList())
@@ -541,7 +544,8 @@ class LabelInheritanceTest extends ReplayTestBase {
   }
 
   private List<Long> listExportedTableIds() {
-    ExportedLabel label = getHistory(image).streamLabelsAfter(databaseId, "").toList().getFirst();
+    ExportedLabel label =
+        getTransactionStore(image).streamLabelsAfter(databaseId, "").toList().getFirst();
     return Stream.concat(Stream.of(label.getTableId()), label.getReplacedTableIdsList().stream())
         .toList();
   }
@@ -612,13 +616,13 @@ class LabelInheritanceTest extends ReplayTestBase {
   }
 
   private void assertExportedTable(String name) {
-    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+    assertThat(getTransactionStore(image).streamLabelsAfter(databaseId, ""))
         .map(ExportedLabel::getTableId)
         .containsExactly(getTable(name).id());
   }
 
   private String getPresence(TransactionStatus load, String name) {
-    return getHistory(image).getLoadPresence(load, getTable(name)).name();
+    return getTransactionStore(image).getLabelRowState(load, getTable(name)).name();
   }
 
   private Table getTable(String name) {

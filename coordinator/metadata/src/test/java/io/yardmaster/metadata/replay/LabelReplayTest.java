@@ -65,7 +65,7 @@ class LabelReplayTest extends ReplayTestBase {
     assertThat(restored.catalog().databases()).isEqualTo(image.catalog().databases());
     assertThat(restored.catalog().getTable(newTableId).events().getReplaceIndex()).isPositive();
     assertThat(listLabels(restored)).containsExactly("a");
-    assertThat(getHistory(restored).streamLabelsAfter(databaseId, ""))
+    assertThat(getTransactionStore(restored).streamLabelsAfter(databaseId, ""))
         .map(ExportedLabel::getTableId)
         .containsExactly(newTableId);
   }
@@ -83,7 +83,7 @@ class LabelReplayTest extends ReplayTestBase {
   }
 
   private List<String> listLabels(MetadataImage pinnedImage) {
-    return getHistory(pinnedImage)
+    return getTransactionStore(pinnedImage)
         .streamLabelsAfter(databaseId, "")
         .map(ExportedLabel::getLabel)
         .toList();

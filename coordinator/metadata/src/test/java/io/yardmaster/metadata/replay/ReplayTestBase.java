@@ -7,8 +7,8 @@ import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
@@ -217,8 +217,8 @@ abstract class ReplayTestBase {
     return image.getPartition(image.catalog().getTable(tableId).getPartition(name).id());
   }
 
-  History getHistory(MetadataImage pinnedImage) {
-    return new History(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
+  TransactionStore getTransactionStore(MetadataImage pinnedImage) {
+    return new TransactionStore(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
   }
 
   static PartitionKey createKey(long value) {

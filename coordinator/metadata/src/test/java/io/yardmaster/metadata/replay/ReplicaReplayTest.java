@@ -64,11 +64,11 @@ class ReplicaReplayTest extends ReplayTestBase {
             .build();
 
     assertThat(applyChange(newChange(2, 2, 1).setRemoveReplicaId(replicaId))).isFalse();
-    assertThat(getHistory(image).isReplicaRetired(info)).isFalse();
+    assertThat(getTransactionStore(image).isReplicaRetired(info)).isFalse();
     assertThat(applyChange(newChange(2, 2, 2).setRemoveReplicaId(replicaId))).isTrue();
-    assertThat(getHistory(image).isReplicaRetired(info)).isTrue();
+    assertThat(getTransactionStore(image).isReplicaRetired(info)).isTrue();
     assertThat(
-            getHistory(image)
+            getTransactionStore(image)
                 .isReplicaRetired(info.toBuilder().setReplicaId(image.nextId()).build()))
         .isFalse();
   }

@@ -135,7 +135,7 @@ class TabletCounterReplayTest extends ReplayTestBase {
 
   private void replaceCluster(ClusterState.Builder cluster) {
     MetadataDelta delta =
-        new MetadataDelta(getHistory(image), image.journalIndex(), /* timeMillis= */ 0);
+        new MetadataDelta(getTransactionStore(image), image.journalIndex(), /* timeMillis= */ 0);
     delta.cluster = cluster.build();
     image = delta.toImage();
   }

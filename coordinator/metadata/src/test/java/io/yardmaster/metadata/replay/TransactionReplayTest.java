@@ -59,7 +59,7 @@ class TransactionReplayTest extends ReplayTestBase {
     assertThat(commit(committed)).isEqualTo(first);
     assertThat(abort(committed.getTxnId())).isEqualTo(first);
     assertThat(commit(aborted).getState()).isEqualTo(TransactionState.ABORTED);
-    assertThat(getHistory(image).findLabel(databaseId, "b")).isEmpty();
+    assertThat(getTransactionStore(image).findLabel(databaseId, "b")).isEmpty();
   }
 
   @Test
@@ -112,11 +112,11 @@ class TransactionReplayTest extends ReplayTestBase {
     MetadataImage afterCommit = image;
     markVisible(txnId, image.journalIndex());
 
-    assertThat(getHistory(beforeCommit).findLabel(databaseId, "a")).isEmpty();
-    assertThat(getHistory(afterCommit).findLabel(databaseId, "a"))
+    assertThat(getTransactionStore(beforeCommit).findLabel(databaseId, "a")).isEmpty();
+    assertThat(getTransactionStore(afterCommit).findLabel(databaseId, "a"))
         .map(LabelStatus::getState)
         .contains(TransactionState.COMMITTED);
-    assertThat(getHistory(image).streamLabels(databaseId, ""))
+    assertThat(getTransactionStore(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.VISIBLE);
   }

@@ -113,7 +113,7 @@ public final class ReplicaFailures {
   YardmasterException createRefusal(TabletScan tablet, MetadataImage image) {
     TabletLayout layout = tablet.getLayout();
     StringJoiner reasons = new StringJoiner("; ");
-    for (int slot = layout.getFirstSlot(tablet.bucket());
+    for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
         slot < layout.getEndSlot(tablet.bucket());
         slot++) {
       String address = image.getNode(layout.getNodeId(slot)).getAddress();

@@ -77,7 +77,7 @@ final class ReplicaSelector {
       long rowCount = tablet.partitionScan().estimateRowsPerTablet();
       Candidate best = null;
       Candidate preferred = null;
-      for (int slot = layout.getFirstSlot(tablet.bucket());
+      for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
           slot < layout.getEndSlot(tablet.bucket());
           slot++) {
         Candidate candidate = candidates.get(layout.getNodeId(slot));
@@ -121,7 +121,8 @@ final class ReplicaSelector {
   /** Returns whether a live node other than {@code excludedNodeIds} may serve {@code tablet}. */
   boolean hasLiveReplica(TabletScan tablet, DispatchContext context, LongSet excludedNodeIds) {
     TabletLayout layout = tablet.getLayout();
-    return IntStream.range(layout.getFirstSlot(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
+    return IntStream.range(
+            layout.getFirstReplicaIndex(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
         .anyMatch(
             slot ->
                 context.failures().findReason(layout, slot) == null
@@ -157,14 +158,15 @@ final class ReplicaSelector {
    */
   private static int computeAffinityIndex(TabletScan tablet, int slot, long rowCount) {
     TabletLayout layout = tablet.getLayout();
-    int firstSlot = layout.getFirstSlot(tablet.bucket());
+    int firstReplicaIndex = layout.getFirstReplicaIndex(tablet.bucket());
     int endSlot = layout.getEndSlot(tablet.bucket());
     long position =
         tablet.bucket() / Math.max(1, Long.highestOneBit(TARGET_ROWS_PER_NODE / rowCount));
-    for (int otherSlot = firstSlot; otherSlot < endSlot; otherSlot++) {
+    for (int otherSlot = firstReplicaIndex; otherSlot < endSlot; otherSlot++) {
       position += layout.getNodeId(otherSlot) < layout.getNodeId(slot) ? 1 : 0;
     }
-    return Math.floorMod(position + HashCommon.mix(tablet.getPartitionId()), endSlot - firstSlot);
+    return Math.floorMod(
+        position + HashCommon.mix(tablet.getPartitionId()), endSlot - firstReplicaIndex);
   }
 
   private Long2ObjectMap<Candidate> listCandidates(List<TabletScan> tablets) {
@@ -172,7 +174,7 @@ final class ReplicaSelector {
         new Long2ObjectOpenHashMap<>(Math.min(3 * tablets.size(), 256));
     for (TabletScan tablet : tablets) {
       TabletLayout layout = tablet.getLayout();
-      for (int slot = layout.getFirstSlot(tablet.bucket());
+      for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
           slot < layout.getEndSlot(tablet.bucket());
           slot++) {
         candidates.computeIfAbsent(

@@ -50,7 +50,7 @@ class ScanPacingTest {
     warehouse.loadRandomRows(hubs, 20, new Random(2));
     warehouse.setRowCountStatistics(200_000);
     fixture.advanceClock(Duration.ofSeconds(1));
-    fixture.admission.getScanPacer().recordPublish(Duration.ofSeconds(1));
+    fixture.admission.getScanConcurrencyLimiter().recordPublish(Duration.ofSeconds(1));
     fixture.advanceClock(Duration.ofMillis(1));
   }
 

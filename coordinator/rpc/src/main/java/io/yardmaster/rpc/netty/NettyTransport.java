@@ -275,9 +275,9 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
       case RAFT -> Sockets.createEventLoops("rpc-raft", 1);
       case MASTER -> Sockets.createEventLoops("master", 1);
       case INGEST -> Sockets.createEventLoops("ingest", 1);
-      case NODE_ORDERS ->
+      case NODE_COMMANDS ->
           Sockets.createEventLoops(
-              "rpc-orders",
+              "rpc-commands",
               Math.min(MAX_ORDER_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
       case HEARTBEAT -> Sockets.createEventLoops("rpc-heartbeat", 1);
     };

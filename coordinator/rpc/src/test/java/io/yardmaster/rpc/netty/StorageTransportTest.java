@@ -65,7 +65,7 @@ class StorageTransportTest extends TransportFixture {
   @Test
   void usesConnectionThatWasOpenedAheadOfTheCall() throws IOException {
     try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      transport.connectToNode("127.0.0.1:" + node.getLocalPort(), TrafficClass.ORDER);
+      transport.connectToNode("127.0.0.1:" + node.getLocalPort(), TrafficClass.COMMAND);
       try (Socket socket = node.accept()) {
         sendReply(socket, readFrame(socket), Status.OK);
 
@@ -154,7 +154,7 @@ class StorageTransportTest extends TransportFixture {
 
   private CompletableFuture<Reply> callNode(ServerSocket node, Request.Builder request) {
     return transport.call(
-        "127.0.0.1:" + node.getLocalPort(), TrafficClass.ORDER, request.build(), TIMEOUT);
+        "127.0.0.1:" + node.getLocalPort(), TrafficClass.COMMAND, request.build(), TIMEOUT);
   }
 
   private Socket connectToTransport() throws IOException {

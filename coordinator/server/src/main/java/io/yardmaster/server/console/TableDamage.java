@@ -28,7 +28,7 @@ record TableDamage(
       TabletLayout layout = partition.layout();
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
         long liveCount =
-            IntStream.range(layout.getFirstSlot(bucket), layout.getEndSlot(bucket))
+            IntStream.range(layout.getFirstReplicaIndex(bucket), layout.getEndSlot(bucket))
                 .filter(slot -> layout.isVoting(slot) && health.isNodeAlive(layout.getNodeId(slot)))
                 .count();
         degradedCount += liveCount < layout.getReplicationFactor() ? 1 : 0;

@@ -219,7 +219,7 @@ public final class CatalogListings {
   private String formatView(ViewDefinition view, String database) {
     SqlText query = SqlText.tokenizeStored(view.getQueryText());
     return context
-        .getTreeMemory()
+        .getParseTreeMemory()
         .runReserved(
             ResourceGroup.PARSE_TREES, query, () -> ViewPrinter.formatView(view, database, query));
   }

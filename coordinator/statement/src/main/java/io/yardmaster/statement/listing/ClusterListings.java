@@ -12,7 +12,7 @@ import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -184,7 +184,7 @@ public final class ClusterListings {
         .build(
             () ->
                 image.partitions().values().stream()
-                    .filter(partition -> !PrecommitBackups.isBackup(partition))
+                    .filter(partition -> !PrecommitRedoLogs.isRedoLog(partition))
                     .filter(partition -> partition.layout().findBucket(tabletId) >= 0));
   }
 

@@ -39,7 +39,7 @@ public record IncidentListings(StatementContext context, Incidents incidents) {
       request.setId(profileId);
     } else {
       context
-          .getTreeMemory()
+          .getParseTreeMemory()
           .reserveBytes(ResourceGroup.RETAINED_PARSE_TREES, incidents.estimateListBytes());
     }
     List<Incident> rows =

@@ -52,7 +52,7 @@ record ReplicaReport(
             .orElse(1);
     int partitionsPerRound = Math.ceilDiv(MAX_TABLETS_PER_ROUND, maxBucketCount);
     context
-        .getTreeMemory()
+        .getParseTreeMemory()
         .reserveBytes(
             ResourceGroup.RETAINED_PARSE_TREES,
             HEAP_BYTES_PER_TABLET

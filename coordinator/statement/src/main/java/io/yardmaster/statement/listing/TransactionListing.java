@@ -8,7 +8,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.LoadLocator;
+import io.yardmaster.metadata.history.LabelLineageResolver;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -120,7 +120,7 @@ public final class TransactionListing {
   private Row createRow(LabelStatus label) {
     return new Row(
         label.getLabel(),
-        LoadLocator.restrictToLabel(metadata.getTransaction(label.getTxnId()), label));
+        LabelLineageResolver.restrictToLabel(metadata.getTransaction(label.getTxnId()), label));
   }
 
   private boolean isVisible(Row row) {

@@ -189,7 +189,7 @@ public final class QueryRunner {
       @Nullable CatalogRelation anonymousRelation) {
     PlanningContext planning = createPlanningContext(context, anonymousRelation);
     return context
-        .getTreeMemory()
+        .getParseTreeMemory()
         .runScoped(() -> planner.planQuery(query, storedTypes, context.getParameters(), planning));
   }
 

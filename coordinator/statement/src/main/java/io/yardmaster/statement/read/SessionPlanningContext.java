@@ -70,6 +70,6 @@ record SessionPlanningContext(
 
   @Override
   public void reserveViewMemory(int tokenCount) {
-    statement.getTreeMemory().reserveTokens(ResourceGroup.PARSE_TREES, tokenCount);
+    statement.getParseTreeMemory().reserveTokens(ResourceGroup.PARSE_TREES, tokenCount);
   }
 }

@@ -39,7 +39,7 @@ public final class StatementContext implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final RequestControl control;
-  private final TreeMemory treeMemory;
+  private final ParseTreeMemory parseTreeMemory;
   private final StatementTrace trace = new StatementTrace();
   private SessionVariables variables;
   private @Nullable MetadataImage image;
@@ -54,15 +54,15 @@ public final class StatementContext implements AutoCloseable {
     this.variables = session.getVariables();
     this.read = request.text().isQuery();
     this.control = new RequestControl(admission, session.getIdentity().user(), getTimeout());
-    this.treeMemory = new TreeMemory(admission, control);
+    this.parseTreeMemory = new ParseTreeMemory(admission, control);
   }
 
   public RequestControl getControl() {
     return control;
   }
 
-  public TreeMemory getTreeMemory() {
-    return treeMemory;
+  public ParseTreeMemory getParseTreeMemory() {
+    return parseTreeMemory;
   }
 
   public StatementTrace getTrace() {

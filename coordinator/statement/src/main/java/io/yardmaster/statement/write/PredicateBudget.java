@@ -70,7 +70,9 @@ public final class PredicateBudget {
     for (int bucket = 0; bucket < bytesByBucket.size(); bucket++) {
       long byteCount = bytesByBucket.get(bucket);
       if (byteCount > 0) {
-        for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+        for (int slot = layout.getFirstReplicaIndex(bucket);
+            slot < layout.getEndSlot(bucket);
+            slot++) {
           bytesByNodeId.merge(layout.getNodeId(slot), byteCount, Long::sum);
         }
       }

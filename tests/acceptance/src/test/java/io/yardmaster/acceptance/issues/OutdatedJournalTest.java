@@ -110,7 +110,7 @@ class OutdatedJournalTest {
   @ExpectedToFail(
       value = "JOURNAL-14: staged rowsets without a backup prove no loss",
       withExceptions = KnownIssueError.class)
-  void waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup() {
+  void waitsForOperatorWithDiskFromBeforePrecommitWithoutRedoLog() {
     database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
 
     assertOldDiskIsDetected();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.metadata.PrecommitBackupFormat;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogFormat;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.protocol.AbortTransactionsRequest;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -124,8 +124,8 @@ class LostRowsTest {
 
     try {
       for (ReplicaInfo replica : probe.fetchReplicas().getGetReplicas().getReplicasList()) {
-        if (replica.getTableId() != PrecommitBackups.TABLE_ID
-            || replica.getContiguousVersion() != PrecommitBackups.VERSION) {
+        if (replica.getTableId() != PrecommitRedoLogs.TABLE_ID
+            || replica.getContiguousVersion() != PrecommitRedoLogs.VERSION) {
           continue;
         }
         Request.Builder request = Request.newBuilder();
@@ -136,11 +136,11 @@ class LostRowsTest {
                 .setInlineFirstPage(true)
                 .setTimeoutMillis(10_000)
                 .getPlanBuilder();
-        plan.addNodesBuilder().setScan(PrecommitBackupFormat.createScan(tabletId, 0, 1));
+        plan.addNodesBuilder().setScan(PrecommitRedoLogFormat.createScan(tabletId, 0, 1));
         plan.addScanReplicasBuilder()
             .addTabletIds(replica.getTabletId())
             .addReplicaIds(replica.getReplicaId())
-            .addVersions(PrecommitBackups.VERSION);
+            .addVersions(PrecommitRedoLogs.VERSION);
         if (probe.sendRead(request).getExecuteFragment().getPage().getBatchesCount() > 0) {
           return Optional.of(replica);
         }

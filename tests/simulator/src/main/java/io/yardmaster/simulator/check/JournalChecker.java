@@ -10,7 +10,7 @@ import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.WrittenTablet;
@@ -209,7 +209,7 @@ final class JournalChecker {
   }
 
   private static boolean isLive(MetadataImage image, Partition partition) {
-    return (PrecommitBackups.isBackup(partition)
+    return (PrecommitRedoLogs.isRedoLog(partition)
             || image.catalog().findTable(partition.tableId()).isPresent())
         && !image.catalog().recycleBin().containsKey(partition.id());
   }

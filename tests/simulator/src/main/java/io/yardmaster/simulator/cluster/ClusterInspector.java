@@ -128,8 +128,8 @@ public record ClusterInspector(SimulatedCluster cluster) {
     if (image.cluster().getJournaledPrecommitBytes() != 0) {
       return Optional.of("journaledPrecommitBytes=" + image.cluster().getJournaledPrecommitBytes());
     }
-    if (image.cluster().getPrecommitBackupsCount() != 0) {
-      return Optional.of("remaining backups " + image.cluster().getPrecommitBackupsList());
+    if (image.cluster().getPrecommitRedoLogsCount() != 0) {
+      return Optional.of("remaining backups " + image.cluster().getPrecommitRedoLogsList());
     }
     if (image.nodes().values().stream().anyMatch(StorageNode::getDecommissioning)) {
       return Optional.of("a decommissioned node has not been dropped");

@@ -12,8 +12,8 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterEnvironment;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchingTabletScanner;
@@ -102,7 +102,9 @@ public final class CoordinatorHost extends Host {
     Admission admission =
         new Admission(
             context.settings(), meters, process.createEventLoop(), /* heapBytes= */ 2L << 30);
-    context.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
+    context
+        .changes()
+        .addListener(new PublishLatencyListener(admission.getScanConcurrencyLimiter()));
     LoadService loads = new LoadService(context, admission, process.createEventLoop(), random);
     StageDispatcher dispatcher =
         new StageDispatcher(

@@ -2,7 +2,7 @@ package io.yardmaster.simulator.cluster;
 
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.runtime.Scheduler;

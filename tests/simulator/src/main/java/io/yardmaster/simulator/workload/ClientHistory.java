@@ -116,7 +116,7 @@ final class ClientHistory {
   }
 
   /** The client was told that its commit left the load pre-committed. */
-  void recordCommitRefusal(LabeledLoad load) {
+  void recordCommitRejection(LabeledLoad load) {
     load.unrefusedCommitCount--;
   }
 

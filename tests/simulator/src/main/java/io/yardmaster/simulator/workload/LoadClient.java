@@ -236,7 +236,7 @@ record LoadClient(
             history.checkPrecommitAbort(
                 load, precommitTimeout, client.wasPurgedByForce(precommit.txnId()));
           } else if (result.state() == TransactionState.PRECOMMITTED) {
-            history.recordCommitRefusal(load);
+            history.recordCommitRejection(load);
           }
           callback.accept(result);
         },

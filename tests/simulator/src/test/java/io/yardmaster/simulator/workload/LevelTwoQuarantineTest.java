@@ -3,7 +3,7 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.yardmaster.common.Settings;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

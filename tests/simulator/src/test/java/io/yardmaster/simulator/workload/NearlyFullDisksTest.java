@@ -3,7 +3,7 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.simulator.node.NodeHost;

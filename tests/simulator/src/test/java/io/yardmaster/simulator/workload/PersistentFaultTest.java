@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.yardmaster.cluster.proto.Probe;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.master.term.MasterSettings;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
@@ -421,9 +421,9 @@ class PersistentFaultTest extends ScriptedFixture {
       var _ = loadRow(/* twoPhase= */ true);
     }
 
-    assertThat(cluster.getCommittedImage().cluster().getPrecommitBackupsCount()).isEqualTo(30);
+    assertThat(cluster.getCommittedImage().cluster().getPrecommitRedoLogsCount()).isEqualTo(30);
     assertThat(nodes.getFirst().getModel().getReplicas())
-        .noneMatch(replica -> replica.getDefinition().getTableId() == PrecommitBackups.TABLE_ID);
+        .noneMatch(replica -> replica.getDefinition().getTableId() == PrecommitRedoLogs.TABLE_ID);
   }
 
   @Test
@@ -440,7 +440,7 @@ class PersistentFaultTest extends ScriptedFixture {
 
     assertThat(voters.getFirst().getModel().getReplicas())
         .extracting(replica -> replica.getDefinition().getTableId())
-        .doesNotContain(PrecommitBackups.TABLE_ID);
+        .doesNotContain(PrecommitRedoLogs.TABLE_ID);
   }
 
   @Test
@@ -458,7 +458,7 @@ class PersistentFaultTest extends ScriptedFixture {
                 node.getModel().getReplicas().stream()
                     .anyMatch(
                         replica ->
-                            replica.getDefinition().getTableId() == PrecommitBackups.TABLE_ID));
+                            replica.getDefinition().getTableId() == PrecommitRedoLogs.TABLE_ID));
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -33,7 +33,7 @@ class PrecommitDurabilityTest extends ScriptedFixture {
     return super.createSettings().with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2");
   }
 
-  /** The load predates level 3, so it has no backup. */
+  /** The load predates level 3, so it has no redo log. */
   @BeforeEach
   void precommitLoad() {
     txnId = loadRow(/* twoPhase= */ true).txnId();

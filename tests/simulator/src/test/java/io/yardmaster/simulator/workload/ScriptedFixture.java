@@ -12,9 +12,9 @@ import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -194,7 +194,7 @@ abstract class ScriptedFixture {
     return Iterables.getOnlyElement(
         Iterables.filter(
             cluster.getCommittedImage().partitions().values(),
-            partition -> !PrecommitBackups.isBackup(partition)));
+            partition -> !PrecommitRedoLogs.isRedoLog(partition)));
   }
 
   Tablet getTablet() {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.Settings;
-import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;

@@ -1,0 +1,43 @@
+package io.yardmaster.ingest.transaction;
+
+import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.metadata.TabletLayout;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Chooses the tablet whose nodes get the redo log of a pre-commit. Any tablet of a written
+ * partition qualifies, because the load needs each to be available.
+ */
+final class PrecommitRedoLogPlacement {
+  /** More free space is no advantage, so that larger disks do not get all the writes. */
+  private static final long MAX_RELEVANT_FREE_BYTES = 64L << 30;
+
+  private PrecommitRedoLogPlacement() {}
+
+  /** Hashes {@code txnId} over the tablets with at least half the free space of the best one. */
+  static int chooseBucket(TabletLayout layout, long txnId, List<NodeStatus> nodes) {
+    Long2LongMap freeBytesByNodeId = new Long2LongOpenHashMap(nodes.size());
+    nodes.forEach(node -> freeBytesByNodeId.put(node.getNodeId(), node.getDiskAvailableBytes()));
+    long[] freeBytes = new long[layout.getBucketCount()];
+    for (int bucket = 0; bucket < freeBytes.length; bucket++) {
+      freeBytes[bucket] = MAX_RELEVANT_FREE_BYTES;
+      for (int slot = layout.getFirstReplicaIndex(bucket);
+          slot < layout.getEndSlot(bucket);
+          slot++) {
+        freeBytes[bucket] =
+            Math.min(freeBytes[bucket], freeBytesByNodeId.get(layout.getNodeId(slot)));
+      }
+    }
+    long minFreeBytes = LongStream.of(freeBytes).max().orElseThrow() / 2;
+    int[] buckets =
+        IntStream.range(0, freeBytes.length)
+            .filter(bucket -> freeBytes[bucket] >= minFreeBytes)
+            .toArray();
+    return buckets[Math.floorMod(HashCommon.murmurHash3(txnId), buckets.length)];
+  }
+}

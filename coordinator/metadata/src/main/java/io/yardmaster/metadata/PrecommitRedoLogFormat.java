@@ -1,0 +1,161 @@
+package io.yardmaster.metadata;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.ColumnVector;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.Expression;
+import io.yardmaster.protocol.ExpressionNode;
+import io.yardmaster.protocol.Literal;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.TypeKind;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The rows of one of the {@link PrecommitRedoLogs}, which are part of the stored format.
+ *
+ * <p>A row is a segment of a stream of length-delimited messages, in Base64 because a node stores
+ * only UTF-8. Stream {@link #HEADER_STREAM_ID} has the {@code WriteRowsRequest} without items. The
+ * stream with a tablet's id has that tablet's {@code WriteItem}s in sequence order.
+ */
+public final class PrecommitRedoLogFormat {
+  public static final long HEADER_STREAM_ID = 0;
+
+  /** Keeps an encoded value well below the limit of 1 MiB (N4). */
+  public static final int MAX_SEGMENT_BYTES = 192 << 10;
+
+  static final List<ColumnDefinition> COLUMNS =
+      List.of(
+          defineColumn(0, "stream_id", TypeKind.BIGINT),
+          defineColumn(1, "byte_offset", TypeKind.BIGINT),
+          defineColumn(2, "data", TypeKind.STRING));
+
+  /** The bytes of a stream from {@code byteOffset}. */
+  public record Segment(long streamId, long byteOffset, ByteString data) {}
+
+  private PrecommitRedoLogFormat() {}
+
+  /** Returns {@code message} after its length as a little-endian int32. */
+  public static ByteString encodeMessage(MessageLite message) {
+    ByteString bytes = message.toByteString();
+    return ByteString.copyFrom(allocateBuffer(Integer.BYTES).putInt(bytes.size()).flip())
+        .concat(bytes);
+  }
+
+  /** Passes on the complete messages at the start of {@code bytes}, and returns the remainder. */
+  public static ByteString splitMessages(ByteString bytes, Consumer<ByteString> consumer) {
+    int offset = 0;
+    while (bytes.size() - offset >= Integer.BYTES) {
+      int start = offset + Integer.BYTES;
+      int end = start + wrapBytes(bytes.substring(offset, start)).getInt();
+      if (end > bytes.size()) {
+        break;
+      }
+      consumer.accept(bytes.substring(start, end));
+      offset = end;
+    }
+    return bytes.substring(offset);
+  }
+
+  public static ColumnBatch encodeSegments(List<Segment> segments) {
+    ByteBuffer streamIds = allocateBuffer(segments.size() * Long.BYTES);
+    ByteBuffer byteOffsets = allocateBuffer(segments.size() * Long.BYTES);
+    ByteBuffer valueOffsets = allocateBuffer((segments.size() + 1) * Integer.BYTES).putInt(0);
+    ByteArrayOutputStream values = new ByteArrayOutputStream();
+    for (Segment segment : segments) {
+      streamIds.putLong(segment.streamId());
+      byteOffsets.putLong(segment.byteOffset());
+      values.writeBytes(Base64.getEncoder().encode(segment.data().toByteArray()));
+      valueOffsets.putInt(values.size());
+    }
+    return ColumnBatch.newBuilder()
+        .setRowCount(segments.size())
+        .addColumns(ColumnVector.newBuilder().setValues(ByteString.copyFrom(streamIds.flip())))
+        .addColumns(ColumnVector.newBuilder().setValues(ByteString.copyFrom(byteOffsets.flip())))
+        .addColumns(
+            ColumnVector.newBuilder()
+                .setValues(ByteString.copyFrom(values.toByteArray()))
+                .setOffsets(ByteString.copyFrom(valueOffsets.flip())))
+        .build();
+  }
+
+  public static List<Segment> decodeSegments(ColumnBatch batch) {
+    ByteBuffer streamIds = wrapBytes(batch.getColumns(0).getValues());
+    ByteBuffer byteOffsets = wrapBytes(batch.getColumns(1).getValues());
+    IntBuffer valueOffsets = wrapBytes(batch.getColumns(2).getOffsets()).asIntBuffer();
+    ByteString values = batch.getColumns(2).getValues();
+    List<Segment> segments = new ArrayList<>();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      byte[] value =
+          values.substring(valueOffsets.get(row), valueOffsets.get(row + 1)).toByteArray();
+      segments.add(
+          new Segment(
+              streamIds.getLong(),
+              byteOffsets.getLong(),
+              ByteString.copyFrom(Base64.getDecoder().decode(value))));
+    }
+    return segments;
+  }
+
+  /** Returns a scan of the segments of a stream that start in {@code [startOffset, endOffset)}. */
+  public static PlanNode.Scan createScan(long streamId, long startOffset, long endOffset) {
+    Expression.Builder predicate = Expression.newBuilder();
+    List<Integer> conjuncts =
+        List.of(
+            addComparison(predicate, /* columnIndex= */ 0, "equal", streamId),
+            addComparison(predicate, /* columnIndex= */ 1, "greater_or_equal", startOffset),
+            addComparison(predicate, /* columnIndex= */ 1, "less", endOffset));
+    predicate.addNodes(createNode(TypeKind.BOOLEAN).setFunction("and").addAllArguments(conjuncts));
+    return PlanNode.Scan.newBuilder()
+        .addAllColumns(Lists.transform(COLUMNS, ColumnDefinition::getColumn))
+        .setPredicate(predicate)
+        .build();
+  }
+
+  /** Returns the index of the comparison in {@code predicate}. */
+  private static int addComparison(
+      Expression.Builder predicate, int columnIndex, String function, long value) {
+    int firstIndex = predicate.getNodesCount();
+    predicate
+        .addNodes(createNode(TypeKind.BIGINT).setColumn(columnIndex))
+        .addNodes(
+            createNode(TypeKind.BIGINT).setLiteral(Literal.newBuilder().setIntegerValue(value)))
+        .addNodes(
+            createNode(TypeKind.BOOLEAN)
+                .setFunction(function)
+                .addArguments(firstIndex)
+                .addArguments(firstIndex + 1));
+    return firstIndex + 2;
+  }
+
+  private static ExpressionNode.Builder createNode(TypeKind kind) {
+    return ExpressionNode.newBuilder().setType(DataType.newBuilder().setKind(kind));
+  }
+
+  private static ColumnDefinition defineColumn(int columnId, String name, TypeKind kind) {
+    return ColumnDefinition.newBuilder()
+        .setName(name)
+        .setColumn(
+            Column.newBuilder().setColumnId(columnId).setType(DataType.newBuilder().setKind(kind)))
+        .build();
+  }
+
+  private static ByteBuffer allocateBuffer(int byteCount) {
+    return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static ByteBuffer wrapBytes(ByteString bytes) {
+    return bytes.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
