@@ -12,7 +12,7 @@ public final class FeatureLevel {
   /** The level of release 0.1.0, and of a journal in which no record has raised it. */
   public static final int LOWEST = 1;
 
-  public static final int HIGHEST = 3;
+  public static final int HIGHEST = 4;
 
   private FeatureLevel() {}
 
