@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.lookup.DeletedKeys;
 import io.yardmaster.ingest.lookup.KeyHashCollector;
 import io.yardmaster.ingest.lookup.KeyLookup;
@@ -18,6 +17,7 @@ import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
@@ -26,6 +26,7 @@ import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
@@ -283,10 +284,17 @@ public final class Load implements AutoCloseable {
     if (spilledRows != null) {
       finishChunk();
     }
+    PartitionedRows rows = buffer.takeRows();
+    if (stream == null
+        && rows.byteCount() > Chunk.MAX_BYTES
+        && lookup.mayOverflowSum(SumColumn.computeBounds(converter.getSchema(), rows))) {
+      // Its sums are looked up a chunk at a time.
+      rows.split(converter.getSchema(), Chunk.MAX_BYTES).forEach(this::writeOrDeferChunk);
+      rows = buffer.takeRows();
+    }
     if (spilledRows != null) {
       writeSpilledRows();
     }
-    PartitionedRows rows = buffer.takeRows();
     RowAccounting.checkRowCounts(
         converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
     long parseNanos = context.getElapsedNanos(startNanos);
@@ -350,13 +358,7 @@ public final class Load implements AutoCloseable {
 
   /** Passes {@code rows} on in order, in slices of one row or at most the smallest chunk. */
   private static void forEachSlice(Batch rows, Consumer<Batch> consumer) {
-    int rowCount = rows.getRowCount();
-    if (rowCount > 1 && BatchCodec.getEncodedSize(rows) > LoadMemory.MIN_CHUNK_BYTES) {
-      forEachSlice(rows.slice(0, rowCount / 2), consumer);
-      forEachSlice(rows.slice(rowCount / 2, rowCount), consumer);
-    } else {
-      consumer.accept(rows);
-    }
+    PartitionedRows.forEachSlice(rows, LoadMemory.MIN_CHUNK_BYTES, consumer);
   }
 
   private void bufferRows(long partitionId, Batch rows) {
@@ -365,7 +367,13 @@ public final class Load implements AutoCloseable {
 
   /** Writes the buffered rows, or defers them if they would leave too many runs on the nodes. */
   private void finishChunk() {
-    writeOrDeferChunk(buffer.takeRows());
+    PartitionedRows rows = buffer.takeRows();
+    if (stream == null) {
+      rows.split(converter.getSchema(), Chunk.MAX_BYTES).forEach(this::writeOrDeferChunk);
+      memory.shrinkBuffer();
+    } else {
+      writeOrDeferChunk(rows);
+    }
   }
 
   private void writeOrDeferChunk(PartitionedRows chunk) {
@@ -446,7 +454,8 @@ public final class Load implements AutoCloseable {
   }
 
   private void bufferSlice(long partitionId, Batch rows) {
-    if (memory.isChunkFull() && !memory.tryGrowChunk()) {
+    if (memory.isChunkFull()
+        && !(canJoinGroupAtAnySize() ? memory.tryGrowBuffer() : memory.tryGrowChunk())) {
       finishChunk();
     }
     buffer.appendRows(partitionId, rows);
@@ -460,6 +469,14 @@ public final class Load implements AutoCloseable {
         || !request.commitOptions().equals(CommitOptions.UNCONDITIONAL)) {
       memory.setTabletCount(tabletCount);
     }
+  }
+
+  /** A load that reads stored rows streams instead, so that it looks up a chunk at a time. */
+  private boolean canJoinGroupAtAnySize() {
+    return stream == null
+        && spilledRows == null
+        && newKeyRule.isEmpty()
+        && request.commitOptions().equals(CommitOptions.UNCONDITIONAL);
   }
 
   private long createDeadline() {

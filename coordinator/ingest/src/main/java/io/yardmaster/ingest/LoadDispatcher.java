@@ -23,13 +23,10 @@ record LoadDispatcher(
     JournalPrecommitter precommitter)
     implements LoadCommitter {
 
-  /** A large load would delay its group, and a version of its own costs little per row. */
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
     boolean canShareTransaction =
-        load.options().equals(CommitOptions.UNCONDITIONAL)
-            && !load.getPartitionIds().isEmpty()
-            && load.rows().byteCount() <= LoadMemory.DEFAULT_CHUNK_BYTES;
+        load.options().equals(CommitOptions.UNCONDITIONAL) && !load.getPartitionIds().isEmpty();
     if (canShareTransaction) {
       return forwarder.commitLoad(load);
     }

@@ -10,6 +10,7 @@ import io.yardmaster.admission.SpillSpace;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.TextRow;
+import io.yardmaster.ingest.transaction.Chunk;
 
 /**
  * Keeps the reservation of one load at what the load holds. Its methods throw {@code OVERLOADED} if
@@ -22,11 +23,13 @@ public final class LoadMemory {
   /** A load that fits one such chunk is never streamed. */
   static final long MIN_CHUNK_BYTES = 512 * 1024;
 
-  /** Also the largest load that shares a transaction. */
   static final long DEFAULT_CHUNK_BYTES = 1 << 20;
 
-  /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
-  private static final long MAX_CHUNK_BYTES = 4 << 20;
+  /** At the 6 to 16 versions a second that a partition merges, this allows 400 MB/s or more. */
+  private static final long MAX_GROUP_BYTES = 64 << 20;
+
+  /** Sharing a version takes priority over larger chunks. */
+  private static final int BUFFER_HEADROOM_PERCENT = 40;
 
   /** Each chunk encodes each column for each tablet, which pays off from about 50 values. */
   private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 400;
@@ -66,6 +69,10 @@ public final class LoadMemory {
     Factory(Admission admission) {
       budget = admission.getMemory(MemoryShare.LOADS);
       spillSpace = admission.getSpillSpace();
+    }
+
+    long getMaxGroupBytes() {
+      return computeMaxGroupBytes(budget);
     }
 
     long getReservedBytes() {
@@ -175,9 +182,10 @@ public final class LoadMemory {
         Math.clamp(
             tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN,
             DEFAULT_CHUNK_BYTES,
-            MAX_CHUNK_BYTES);
+            Chunk.MAX_BYTES);
     long totalBytes = Math.max(peakBytes, estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES));
-    if (chunkBytes >= preferredBytes
+    if (2 * chunkBytes > Chunk.MAX_BYTES
+        || chunkBytes >= preferredBytes
         || !reservation.tryGrowTo(
             totalBytes, budget.getLimit() * SPARE_MEMORY_HEADROOM_PERCENT / 100)) {
       return false;
@@ -185,6 +193,28 @@ public final class LoadMemory {
     peakBytes = totalBytes;
     chunkBytes *= 2;
     return true;
+  }
+
+  /** Makes room for more rows of a load that can still join a group, if memory is free. */
+  boolean tryGrowBuffer() {
+    long bufferBytes = rowBytes + MIN_CHUNK_BYTES;
+    long totalBytes = Math.max(peakBytes, estimateBytes(bufferBytes, MIN_CHUNK_BYTES));
+    if (bufferBytes > computeMaxGroupBytes(budget) / 2
+        || !reservation.tryGrowTo(totalBytes, budget.getLimit() * BUFFER_HEADROOM_PERCENT / 100)) {
+      return false;
+    }
+    peakBytes = totalBytes;
+    chunkBytes = bufferBytes;
+    return true;
+  }
+
+  /** Returns what a load has reserved for a group, after it has written its rows as chunks. */
+  void shrinkBuffer() {
+    if (chunkBytes > Chunk.MAX_BYTES) {
+      chunkBytes = Chunk.MAX_BYTES;
+      peakBytes = estimateBytes(chunkBytes, MIN_CHUNK_BYTES);
+      reservation.shrinkTo(peakBytes);
+    }
   }
 
   /** Keeps only what the commit needs. */
@@ -212,6 +242,10 @@ public final class LoadMemory {
     reservation.growTo(
         totalBytes,
         totalBytes > LARGE_LOAD_BYTES ? availableBytes * LARGE_LOAD_HEADROOM_PERCENT / 100 : 0);
+  }
+
+  private static long computeMaxGroupBytes(Budget budget) {
+    return Math.clamp(budget.getLimit() / 16, Chunk.MAX_BYTES, MAX_GROUP_BYTES);
   }
 
   /** Returns the memory of a load that waits for its group. */

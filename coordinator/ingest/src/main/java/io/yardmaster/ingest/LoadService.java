@@ -83,7 +83,8 @@ public final class LoadService {
         new KeyLookup(
             context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
-    GroupCommitter groupCommitter = new GroupCommitter(context, lookup);
+    GroupCommitter groupCommitter =
+        new GroupCommitter(context, lookup, memoryFactory.getMaxGroupBytes());
     LoadForwarder forwarder =
         new LoadForwarder(
             context, groupCommitter, new ReservingCommitter(memoryFactory, groupCommitter));

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits small loads in groups. There is no fixed window: a group is dispatched as soon as its
+ * Commits buffered loads in groups. There is no fixed window: a group is dispatched as soon as its
  * partitions have no earlier group in flight, no further load is known to be arriving, and the
  * {@link VersionRateLimiter} allows a version.
  */
@@ -42,6 +42,7 @@ public final class GroupCommitter implements LoadCommitter {
 
   private final TransactionContext context;
   private final KeyLookup lookup;
+  private final long maxGroupBytes;
   private final Duration maxQueueDelay;
   private final DistributionSummary groupSizes;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
@@ -49,7 +50,8 @@ public final class GroupCommitter implements LoadCommitter {
   private final Map<LabelKey, ActiveLabel> activeLabels = new HashMap<>();
   private long nextSequenceNumber;
 
-  public GroupCommitter(TransactionContext context, KeyLookup lookup) {
+  public GroupCommitter(TransactionContext context, KeyLookup lookup, long maxGroupBytes) {
+    this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.lookup = lookup;
     maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
@@ -293,6 +295,6 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private TableQueue getQueue(long tableId) {
-    return queuesByTableId.computeIfAbsent(tableId, _ -> new TableQueue());
+    return queuesByTableId.computeIfAbsent(tableId, _ -> new TableQueue(maxGroupBytes));
   }
 }

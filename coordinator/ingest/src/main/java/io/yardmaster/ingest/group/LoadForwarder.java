@@ -6,6 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -48,7 +49,9 @@ public final class LoadForwarder implements LoadCommitter {
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
     Optional<String> owner = ownership.findRemoteOwner(load.schema().tableId());
+    // An owner at feature level 3 may write each load as a single chunk.
     if (owner.isEmpty()
+        || load.rows().byteCount() > Chunk.MAX_BYTES
         || (load.newKeyTime() != null && !context.getImage().supports(Feature.NEW_KEY_LOOKUP))) {
       return localCommitter.commitLoad(load);
     }

@@ -1,7 +1,6 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.ingest.transaction.PartitionedRows;
-import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.ArrayList;
@@ -16,12 +15,16 @@ import java.util.TreeSet;
  * grouping unrelated loads would save no version, and would tie their partitions together.
  */
 final class LoadGroup {
-  /** Counted for each load, which also bounds the size of the commit record. */
-  private static final int LABEL_BYTES = 1024;
+  /** Counted for each load, in addition to the keys in its label. */
+  private static final long LABEL_BYTES = 1024;
+
+  /** Bounds the size of the commit record. */
+  private static final long MAX_LABEL_BYTES = 4 << 20;
 
   private final List<QueuedLoad> loads = new ArrayList<>();
   private final Set<Long> partitionIds = new TreeSet<>();
-  private long byteCount;
+  private long rowBytes;
+  private long labelBytes;
   private boolean full;
 
   LoadGroup(QueuedLoad first) {
@@ -40,12 +43,26 @@ final class LoadGroup {
     return partitionIds;
   }
 
-  long getByteCount() {
-    return byteCount;
+  long getRowBytes() {
+    return rowBytes;
   }
 
-  long getRowBytes() {
-    return byteCount - (long) LABEL_BYTES * loads.size();
+  /** Returns whether {@code groups} and {@code queued} together are small enough for one group. */
+  static boolean canMerge(List<LoadGroup> groups, QueuedLoad queued, long maxRowBytes) {
+    long rowBytes = queued.load().rows().byteCount();
+    long labelBytes = getLabelBytes(queued);
+    for (LoadGroup group : groups) {
+      rowBytes += group.rowBytes;
+      labelBytes += group.labelBytes;
+    }
+    // A lookup holds all keys in memory, and a retry may need one for its sums.
+    boolean mayLookUpKeys = queued.load().newKeyTime() != null || queued.failureCount() > 0;
+    return labelBytes <= MAX_LABEL_BYTES
+        && rowBytes <= (mayLookUpKeys ? Chunk.MAX_BYTES : maxRowBytes);
+  }
+
+  private static long getLabelBytes(QueuedLoad queued) {
+    return LABEL_BYTES + queued.load().label().getKeys().getSerializedSize();
   }
 
   WriteSchema getSchema() {
@@ -98,23 +115,12 @@ final class LoadGroup {
   void addLoad(QueuedLoad queued) {
     loads.add(queued);
     partitionIds.addAll(queued.load().getPartitionIds());
-    byteCount += queued.load().rows().byteCount() + LABEL_BYTES;
+    rowBytes += queued.load().rows().byteCount();
+    labelBytes += getLabelBytes(queued);
   }
 
   void mergeGroup(LoadGroup other) {
     other.loads.forEach(this::addLoad);
     loads.sort(Comparator.comparingLong(QueuedLoad::sequenceNumber));
-  }
-
-  /** A later load's rows follow an earlier one's, so they win within the version too (R4). */
-  PartitionedRows concatenateRows() {
-    if (loads.size() == 1) {
-      return getFirstLoad().load().rows();
-    }
-    RowBuffer buffer = new RowBuffer(getSchema());
-    for (QueuedLoad queued : loads) {
-      queued.load().rows().batches().forEach(buffer::appendRows);
-    }
-    return buffer.takeRows();
   }
 }

@@ -21,19 +21,21 @@ import java.util.stream.Stream;
  * load that has seen concurrent arrivals makes a group wait for more.
  */
 final class TableQueue {
-  /** Keeps a tablet's rows within a frame, and the encoding on the event loop short. */
-  private static final long MAX_GROUP_BYTES = 4 << 20;
-
   /** Longer than the gaps between the loads that a client sends at once. */
   private static final long ARRIVAL_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
   /** About the time of a write and a commit, which later loads would otherwise wait for. */
   private static final long MAX_LINGER_NANOS = Duration.ofMillis(8).toNanos();
 
+  private final long maxGroupBytes;
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
   private final Set<Long> busyPartitionIds = new HashSet<>();
   private long lastArrivalNanos;
   private boolean expectsArrivals;
+
+  TableQueue(long maxGroupBytes) {
+    this.maxGroupBytes = maxGroupBytes;
+  }
 
   /** Joins, and so merges, the waiting groups that accept the load. */
   void addLoad(QueuedLoad queued) {
@@ -41,14 +43,12 @@ final class TableQueue {
     expectsArrivals =
         queued.load().hasConcurrentArrivals() || (expectsArrivals && hasWaitingGroups());
     List<LoadGroup> joinedGroups = new ArrayList<>(1);
-    long byteCount = queued.load().rows().byteCount();
     for (LoadGroup group : waitingGroups) {
       if (group.acceptsLoad(queued)) {
         joinedGroups.add(group);
-        byteCount += group.getByteCount();
       }
     }
-    if (joinedGroups.isEmpty() || byteCount > MAX_GROUP_BYTES) {
+    if (joinedGroups.isEmpty() || !LoadGroup.canMerge(joinedGroups, queued, maxGroupBytes)) {
       joinedGroups.forEach(LoadGroup::markFull);
       waitingGroups.add(new LoadGroup(queued));
       return;

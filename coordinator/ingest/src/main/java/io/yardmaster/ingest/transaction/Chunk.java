@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a transaction sends to its tablets in one step. Immutable. */
 public sealed interface Chunk {
+  /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
+  long MAX_BYTES = 4 << 20;
+
   Collection<Long> partitionIds();
 
   WriteEffects effects();

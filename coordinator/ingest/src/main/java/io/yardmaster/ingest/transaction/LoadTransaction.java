@@ -103,13 +103,23 @@ public final class LoadTransaction {
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
       WriteSchema schema,
-      Chunk rows,
+      List<? extends Chunk> chunks,
       List<LoadLabel> labels,
       CommitOptions options,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema, options.twoPhase())
         .thenComposeAsync(
-            transaction -> transaction.commit(rows, labels, options, deadlineNanos),
+            transaction -> {
+              CompletableFuture<Void> written = CompletableFuture.allOf();
+              for (Chunk chunk : chunks.subList(0, chunks.size() - 1)) {
+                written =
+                    written.thenComposeAsync(
+                        _ -> transaction.writeChunk(chunk, deadlineNanos), context.loop());
+              }
+              return written.thenComposeAsync(
+                  _ -> transaction.commit(chunks.getLast(), labels, options, deadlineNanos),
+                  chunks.size() == 1 ? Runnable::run : context.loop());
+            },
             context.loop());
   }
 

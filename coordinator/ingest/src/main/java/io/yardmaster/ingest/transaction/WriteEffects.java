@@ -31,7 +31,7 @@ public record WriteEffects(
         Map.of());
   }
 
-  WriteEffects plus(WriteEffects other) {
+  public WriteEffects plus(WriteEffects other) {
     Map<Long, Double> totalBounds = new HashMap<>(sumBounds);
     other.sumBounds.forEach((id, bound) -> totalBounds.merge(id, bound, Double::sum));
     // A deletion is its transaction's only chunk.

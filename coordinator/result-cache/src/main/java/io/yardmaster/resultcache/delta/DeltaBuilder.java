@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 final class DeltaBuilder {
   private static final Logger logger = LoggerFactory.getLogger(DeltaBuilder.class);
 
-  /** The seeks for so many keys cost as much as a scan of 67 million rows. */
-  private static final long MAX_ROW_COUNT = 65_536;
+  /** The seeks for so many keys cost as much as a scan of 500 million rows. One group fits. */
+  private static final long MAX_ROW_COUNT = 524_288;
 
   /** Beyond so many round trips to the nodes, a reader is better served by a scan. */
   private static final int MAX_READ_COUNT = 32;

@@ -39,9 +39,9 @@ record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Bu
     return partition == null ? null : image.getTableOf(partition);
   }
 
-  /** Returns the size above which a write or a delta is not kept, so that it evicts little else. */
+  /** Returns the size above which a write or a delta is not kept. The largest group fits. */
   long getMaxDeltaBytes() {
-    return memory.getLimit() / 16;
+    return memory.getLimit() / 2;
   }
 
   Executor getRowExecutor(long byteCount) {
