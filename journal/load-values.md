@@ -25,14 +25,22 @@ design would have broken. [docs/values.md](../docs/values.md) has the resulting 
 
 ## The type of a field in an expression
 
-Only the last design was built.
+The last two designs were built.
 
 | Design | Verdict |
 |---|---|
 | Give a field the type of the column with its name | `concat('P', id)` loses the zeros of 007, so a key made by `md5(concat(...))` would change at the upgrade. `if(seen='', ...)` becomes an error. Placeholders stay wrong. |
 | Infer each field's type from the batch | A row's result would depend on its neighbors. |
 | Arbitrary-precision functions for loads only | No limit on digits, but a second implementation of arithmetic, and constants are folded to DOUBLE before it could apply. |
-| Keep the text, and insert casts where an operator needs a number or date | Chosen (`FieldTyping`). The planner needs no mode for loads. The limit is DECIMAL(38,18). |
+| Keep the text, and insert casts where an operator needs a number or date | Chosen first (`FieldTyping`), because the planner needed no mode for loads. It rewrote the syntax tree, so it had to know each spelling of an operator and guess which operands were fields. Its patches caused [WRITES-38](bugs/writes-38.md). |
+| Keep the text, and give it a SQL type in the planner | Chosen (`FieldType`, `FieldCoercions`). The limit is DECIMAL(38,18). |
+
+The coercions see a call after the planner has expanded it, so `BETWEEN`, `CASE x WHEN`, `NVL` and row comparisons need no code of their own.
+A function that returns new text returns a plain STRING, so no rule for fields can reach it. `trim` passes the type on. `replace` does not, because
+`replace(day,'-','')>='202406'` would be the same bug again. A derived field keeps the type of its expression.
+
+A comparison repeats each operand seven times, to try three numeric types. Nested `NULLIF`s multiplied that, so they now share one `CASE`.
+Queries do not get that rewrite, because the inner `NULLIF` may be a group key.
 
 Exact arithmetic costs some time. A load of 200,000 rows with `price=x*3` took 955, 272 and 239 ms, alternating with
 495, 187 and 198 ms for `cast(x as double)*3` (a busy 8-core VM; the first pair includes JIT compilation).

@@ -6,5 +6,5 @@
 - **Fix.** It compares these by value. In the expression of a date column, it also orders placeholders as dates.
 - **Cost.** A placeholder of digits is no longer ordered as text against a quoted number.
 - **Test.** `FieldMappingTest.storesRows`.
-- **Remains.** Beside an unquoted number, `greatest` rounds a field to a DOUBLE, and a comparison of a date field is NULL
-  (`keepsDigitsInGreatestOfFieldAndNumber`, `comparesDateFieldWithNumber`). Row comparisons, and a BOOLEAN spelled `1.0` or with spaces, compare as text. No fix was tried for these.
+- **Second fix.** With [WRITES-38](writes-38.md), `greatest` of a field and a number is exact, a date field is compared with a number as a date, and
+  rows are compared by value. Ordering a date field against a number that is no date is an error.

@@ -10,9 +10,12 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.planner.binder.StatementArguments;
 import io.yardmaster.planner.binder.StatementBinder;
+import io.yardmaster.planner.binder.StatementBinder.BoundExpression;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.ConstantFolder;
+import io.yardmaster.planner.expression.FieldCoercions;
+import io.yardmaster.planner.expression.FunctionResolver;
 import io.yardmaster.planner.optimizer.Optimizer;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.protocol.DataType;
@@ -20,6 +23,7 @@ import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,6 +96,28 @@ public final class QueryPlanner {
     return bindExpression(expression, List.of(), columns, parameters, context);
   }
 
+  /**
+   * Like {@link #compileExpression}, with the {@link FieldCoercions} of a load.
+   *
+   * @param targetType of the column that stores the result; null for a placeholder
+   */
+  public BoundExpression compileLoadExpression(
+      SqlExpression expression,
+      List<NamedColumn> fields,
+      @Nullable DataType targetType,
+      PlanningContext context) {
+    StatementBinder binder =
+        new StatementBinder(
+            parser,
+            context,
+            StatementArguments.withoutSlots(Collections.emptyList()),
+            slots -> FunctionResolver.createForLoad(slots, targetType));
+    BoundExpression bound =
+        translateErrors(() -> binder.bindExpression(expression, List.of(), fields));
+    return new BoundExpression(
+        FieldCoercions.trimFractionZeros(bound.expression()), bound.sqlType());
+  }
+
   /** Like {@link #compileExpression}, with a BOOLEAN result. Names may have {@code qualifier}. */
   public Expr compilePredicate(
       SqlExpression predicate,
@@ -120,7 +146,8 @@ public final class QueryPlanner {
       PlanningContext context) {
     StatementBinder binder =
         new StatementBinder(parser, context, StatementArguments.withoutSlots(parameters));
-    return translateErrors(() -> binder.bindExpression(expression, qualifier, columns));
+    return translateErrors(
+        () -> binder.bindExpression(expression, qualifier, columns).expression());
   }
 
   private QueryPlan planWithCache(

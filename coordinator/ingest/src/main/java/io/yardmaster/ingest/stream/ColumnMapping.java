@@ -15,6 +15,7 @@ import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.ingest.stream.ExpressionBinder.Binding;
 import io.yardmaster.ingest.stream.ExpressionBinder.Field;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -421,9 +422,10 @@ final class ColumnMapping {
     addSlot(new Field(name, Types.STRING, columnType));
   }
 
-  private void addDerivedField(String name, Expr expression) {
+  private void addDerivedField(String name, Binding binding) {
+    Expr expression = binding.expression();
     derivedFields.add(compileExpression("column " + name, expression));
-    addSlot(new Field(name, expression.type(), findColumnType(name)));
+    addSlot(new Field(name, expression.type(), findColumnType(name), binding.sqlType()));
   }
 
   private void addSlot(Field field) {
@@ -435,9 +437,10 @@ final class ColumnMapping {
     if (!table.definition().hasDeleteMarkerColumnId()) {
       throw createError("The header merge_type can delete only from a UNIQUE KEY table");
     }
+    Expr condition = bindExpression("delete", sql, Types.BOOLEAN, options.strict()).expression();
     addDerivedField(
         getColumnName(table.definition().getDeleteMarkerColumnId()),
-        bindExpression("delete", sql, Types.BOOLEAN, options.strict()).castTo(Types.BOOLEAN));
+        new Binding(condition.castTo(Types.BOOLEAN), Types.BOOLEAN));
   }
 
   private void addSequence(String fieldName) {
@@ -464,7 +467,7 @@ final class ColumnMapping {
       DataType type = column.getColumn().getType();
       addSlot(new Field(column.getName(), type, type));
     }
-    Expr condition = bindExpression("where", sql, Types.BOOLEAN, /* strict= */ false);
+    Expr condition = bindExpression("where", sql, Types.BOOLEAN, /* strict= */ false).expression();
     return compileExpression("the header where", condition.castTo(Types.BOOLEAN));
   }
 
@@ -527,19 +530,23 @@ final class ColumnMapping {
     }
   }
 
-  private Expr bindExpression(
+  private Binding bindExpression(
       String header, String sql, @Nullable DataType targetType, boolean strict) {
     List<Integer> visibleSlots = List.copyOf(slotsByName.values());
     List<Field> visibleFields = visibleSlots.stream().map(slots::get).toList();
     try {
-      return binder
-          .bindExpression(sql, visibleFields, targetType, options.timeZone(), strict)
-          .replaceColumns(
-              reference -> {
-                int slot = visibleSlots.get(reference.index());
-                usedSlots.set(slot);
-                return new Expr.ColumnReference(slot, reference.type());
-              });
+      Binding binding =
+          binder.bindExpression(sql, visibleFields, targetType, options.timeZone(), strict);
+      Expr expression =
+          binding
+              .expression()
+              .replaceColumns(
+                  reference -> {
+                    int slot = visibleSlots.get(reference.index());
+                    usedSlots.set(slot);
+                    return new Expr.ColumnReference(slot, reference.type());
+                  });
+      return new Binding(expression, binding.sqlType());
     } catch (YardmasterException e) {
       throw new YardmasterException(
           e.getCode(), "In the header %s: %s".formatted(header, e.getMessage()), e);

@@ -13,8 +13,17 @@ public interface ExpressionBinder {
    * A value that an expression can name.
    *
    * @param columnType of the column that stores the value; null for a placeholder
+   * @param sqlType of the {@link Binding} that computes the value; null for an input field
    */
-  record Field(String name, DataType type, @Nullable DataType columnType) {}
+  record Field(
+      String name, DataType type, @Nullable DataType columnType, @Nullable DataType sqlType) {
+    public Field(String name, DataType type, @Nullable DataType columnType) {
+      this(name, type, columnType, null);
+    }
+  }
+
+  /** A bound expression. Only the binder interprets {@code sqlType}. */
+  record Binding(Expr expression, DataType sqlType) {}
 
   /**
    * Parses and types {@code sql}. The result's column references are indexes into {@code fields}.
@@ -22,7 +31,7 @@ public interface ExpressionBinder {
    * @param targetType of the column that stores the result; null for a placeholder
    * @param strict whether a value that cannot be converted is an evaluation error, or gives NULL
    */
-  Expr bindExpression(
+  Binding bindExpression(
       String sql,
       List<Field> fields,
       @Nullable DataType targetType,

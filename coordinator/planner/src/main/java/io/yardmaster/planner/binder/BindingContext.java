@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The state that all binders of one statement share. Not thread-safe. */
@@ -33,12 +34,16 @@ final class BindingContext {
   private final Map<List<String>, Relation> views = new HashMap<>();
   private long blockCount;
 
-  BindingContext(SqlTextParser parser, PlanningContext session, StatementArguments arguments) {
+  BindingContext(
+      SqlTextParser parser,
+      PlanningContext session,
+      StatementArguments arguments,
+      Function<Slots, FunctionResolver> resolverFactory) {
     this.parser = parser;
     this.session = session;
     this.arguments = arguments;
     this.slots = new Slots(arguments.values(), session);
-    this.functions = new FunctionResolver(slots);
+    this.functions = resolverFactory.apply(slots);
   }
 
   StatementArguments getArguments() {

@@ -6,6 +6,7 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.Conversions;
+import io.yardmaster.planner.expression.FunctionResolver;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.expression.StoredValues;
@@ -17,6 +18,7 @@ import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Project;
 
@@ -33,9 +35,20 @@ public final class StatementBinder {
       List<Slots.Slot> slots,
       List<RelationDependency> dependencies) {}
 
+  /** An engine expression, and the one of the {@link SqlTypes} that its type represents. */
+  public record BoundExpression(Expr expression, DataType sqlType) {}
+
   public StatementBinder(
       SqlTextParser parser, PlanningContext session, StatementArguments arguments) {
-    this.context = new BindingContext(parser, session, arguments);
+    this(parser, session, arguments, FunctionResolver::new);
+  }
+
+  public StatementBinder(
+      SqlTextParser parser,
+      PlanningContext session,
+      StatementArguments arguments,
+      Function<Slots, FunctionResolver> resolverFactory) {
+    this.context = new BindingContext(parser, session, arguments, resolverFactory);
     this.scope = Scope.createRoot(session.getCurrentDatabase());
   }
 
@@ -75,11 +88,13 @@ public final class StatementBinder {
   /**
    * Returns {@code expression}, folded, over the {@code columns} of the table {@code qualifier}.
    */
-  public Expr bindExpression(
+  public BoundExpression bindExpression(
       SqlExpression expression, List<String> qualifier, List<NamedColumn> columns) {
     QueryBlock block = new QueryBlock(context, scope, Field.createFields(qualifier, columns));
-    Expr bound = new ExpressionBinder(block, Clause.ARGUMENT).bindTypedExpression(expression);
-    return context.getSlots().pinAndFold(Conversions.convertToResult(bound));
+    Expr bound =
+        Conversions.convertToResult(
+            new ExpressionBinder(block, Clause.ARGUMENT).bindTypedExpression(expression));
+    return new BoundExpression(context.getSlots().pinAndFold(bound), bound.type());
   }
 
   /** Applies {@link StoredValues#divideExactly} to the outermost select list of {@code query}. */

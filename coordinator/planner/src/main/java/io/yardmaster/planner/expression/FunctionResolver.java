@@ -13,6 +13,7 @@ import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a call of a SQL function or operator into a typed engine expression. A name is, in this
@@ -26,9 +27,22 @@ public final class FunctionResolver {
   private final JsonFunctionResolver jsonFunctions = new JsonFunctionResolver(this);
   private final ComparisonResolver comparisons = new ComparisonResolver(this, jsonFunctions);
 
+  /** Null except in the expression of a load. */
+  private final @Nullable FieldCoercions fieldCoercions;
+
   public FunctionResolver(Slots slots) {
+    this(slots, null);
+  }
+
+  private FunctionResolver(Slots slots, @Nullable FieldCoercions fieldCoercions) {
     this.slots = slots;
+    this.fieldCoercions = fieldCoercions;
     this.temporalFunctions = new TemporalFunctionResolver(this, slots);
+  }
+
+  /** {@code targetType} is that of the column that stores the result; null for a placeholder. */
+  public static FunctionResolver createForLoad(Slots slots, @Nullable DataType targetType) {
+    return new FunctionResolver(slots, new FieldCoercions(slots, targetType));
   }
 
   public Expr resolveCall(String name, Expr... arguments) {
@@ -37,6 +51,12 @@ public final class FunctionResolver {
 
   public Expr resolveCall(String name, List<Expr> arguments) {
     DerivedFunctions.Definition definition = DerivedFunctions.findDefinition(name, arguments);
+    if (name.equals("simple case")) {
+      return resolveSimpleCase(checkArgumentCount(name, arguments, 4, Integer.MAX_VALUE));
+    }
+    if (fieldCoercions != null && (definition == null || name.equals("nullif"))) {
+      return fieldCoercions.resolveCall(name, arguments);
+    }
     if (definition != null) {
       return expandDefinition(definition.body(), definition, arguments);
     }
@@ -64,8 +84,6 @@ public final class FunctionResolver {
               .reduce((left, right) -> OverloadResolver.resolveCall(name, List.of(left, right)))
               .orElseThrow(() -> createMismatchError(name, arguments));
       case "searched case" -> resolveConditional("case", arguments);
-      case "simple case" ->
-          resolveSimpleCase(checkArgumentCount(name, arguments, 4, Integer.MAX_VALUE));
       case "coalesce" -> resolveConditional(name, arguments);
       case "divide" -> resolveDivision(arguments);
       case "round" -> resolveRound(convertRoundingOperand(name, arguments));
@@ -192,7 +210,7 @@ public final class FunctionResolver {
     for (int index = 0; index < branches.size() - 1; index += 2) {
       branches.set(index, resolveCall("=", arguments.getFirst(), branches.get(index)));
     }
-    return resolveConditional("case", branches);
+    return resolveCall("searched case", branches);
   }
 
   /** A choice among untyped NULLs is one itself, so that it does not turn numbers into strings. */

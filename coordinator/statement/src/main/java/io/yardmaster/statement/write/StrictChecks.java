@@ -26,7 +26,7 @@ final class StrictChecks {
   /** A check repeats a part of the expression, so together they can be much larger than it. */
   private static final int MAX_NODE_COUNT = 200_000;
 
-  static final ImmutableSet<String> BRANCHING_FUNCTIONS =
+  private static final ImmutableSet<String> BRANCHING_FUNCTIONS =
       ImmutableSet.of("case", "searched case", "if");
   private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
       ImmutableSet.of("nullif", "and", "or");

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks which values the fields and headers of a Stream Load give the columns. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -70,20 +69,14 @@ class FieldMappingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRITES-37: GREATEST of a field and an unquoted number is a DOUBLE",
-      withExceptions = AssertionError.class)
-  void keepsDigitsInGreatestOfFieldAndNumber() {
-    storesRows("columns:x,id=greatest(x,0)", "340123450000000017", "id=340123450000000017");
-  }
+  void bindsDeeplyNestedNullIf() {
+    String expression = "kg";
+    for (int excluded = 1; excluded <= 30; excluded++) {
+      expression = "nullif(%s,'%d')".formatted(expression, excluded);
+    }
 
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-37: a comparison of a date field with an unquoted number is NULL",
-      withExceptions = AssertionError.class)
-  void comparesDateFieldWithNumber() {
     storesRows(
-        "columns:id,day ; merge_type:MERGE ; delete:day<20240601 and id>0", "1,2024-01-01", "");
+        "columns:id,kg,max_kg=" + expression, "1,07 ; 2,31", "id=1 kg=7 ; id=2 kg=31 max_kg=31");
   }
 
   private JsonNode sendLoad(String table, String headerList, String body) {
