@@ -27,6 +27,7 @@
     <module>coordinator/statement</module>
     <module>coordinator/server</module>
     <module>coordinator/cli</module>
+    <module>tests/runner</module>
     <module>tests/testing</module>
     <module>benchmark</module>
     <module>coordinator/adoption</module>
@@ -45,7 +46,8 @@
     <!-- Futures end in callbacks, and records wrap primitive arrays by design. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
     <test.excludedGroups>long</test.excludedGroups>
-    <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>"@${maven.multiModuleProjectDirectory}/tests/jvm.options"</argLine>
+    <output.directory>target</output.directory>
   </properties>
 
   <dependencyManagement>
@@ -310,6 +312,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
@@ -323,6 +330,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

@@ -13,7 +13,7 @@
 
   <properties>
     <flink.version>1.20.5</flink.version>
-    <argLine>-Xmx1g -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.util=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+    <argLine>"@${maven.multiModuleProjectDirectory}/tests/jvm.options" @jvm.options</argLine>
   </properties>
 
   <dependencies>

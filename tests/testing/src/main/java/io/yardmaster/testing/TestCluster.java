@@ -127,7 +127,7 @@ public final class TestCluster implements AutoCloseable {
 
   private TestCluster(Builder builder) {
     int portCount = PortPlan.countPorts(builder.nodeCount + SPARE_NODE_COUNT);
-    ports = PortReservation.reservePorts(2 * portCount);
+    ports = PortReservation.reservePorts(builder.networkFaults ? 2 * portCount : portCount);
     ClusterSpec spec =
         new ClusterSpec(
             new MemberGroup(
