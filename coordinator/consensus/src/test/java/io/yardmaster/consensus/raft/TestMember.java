@@ -28,6 +28,7 @@ import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.rpc.netty.NettyTransport;
 import java.io.File;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -45,10 +46,12 @@ import org.apache.commons.io.FileUtils;
 /** A journal member with real sockets and files in the test's JVM, and its faults. */
 final class TestMember implements PeerClient {
   /** Below the ephemeral range, so that no outgoing connection takes a stopped member's port. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(14_000 + 200 * Math.floorMod(ProcessHandle.current().pid(), 5));
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger(14_000);
 
-  final String address = "127.0.0.1:" + findFreePort();
+  /** UDP sockets on the members' ports, which keep concurrent JVMs off a stopped member's port. */
+  private static final List<DatagramSocket> PORT_LOCKS = new CopyOnWriteArrayList<>();
+
+  final String address = "127.0.0.1:" + reservePort();
   final Path dataDirectory;
   final JournalDirectory journalDirectory;
   private final Path watermarkDirectory;
@@ -291,11 +294,13 @@ final class TestMember implements PeerClient {
     return dataDirectory.resolveSibling("backup").toFile();
   }
 
-  private static int findFreePort() {
+  private static int reservePort() {
     while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
+      int port = NEXT_PORT.getAndIncrement();
+      try {
+        PORT_LOCKS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        return port;
       } catch (IOException e) {
         // The port is in use; try the next.
       }
