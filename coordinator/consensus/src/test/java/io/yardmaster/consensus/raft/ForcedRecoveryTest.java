@@ -61,6 +61,8 @@ class ForcedRecoveryTest extends JournalFixture {
     TestMember voter = startCluster(1);
     TestMember observer = startNewMember(MemberRole.OBSERVER);
     assertNothingLost();
+    // A new member takes one snapshot, which must not contain a discarded entry.
+    waitUntil("the observer has a snapshot", () -> !listSnapshots(observer).isEmpty());
     voter.backUpDisk();
     appendLines(20);
     assertNothingLost();
@@ -69,6 +71,27 @@ class ForcedRecoveryTest extends JournalFixture {
 
     observer.start();
 
+    assertNothingLost();
+    assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
+  }
+
+  @Test
+  void restartedObserverWithDiscardedEntriesInItsSnapshotStopsAndIsRefilled() throws IOException {
+    TestMember voter = startCluster(1);
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "20");
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    waitUntil("the observer has a snapshot", () -> !listSnapshots(observer).isEmpty());
+    voter.backUpDisk();
+    appendUntilNextSnapshot(observer);
+    observer.kill();
+    forceOldDisks(List.of(voter));
+
+    observer.start();
+
+    assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
+    observer.kill();
+    observer.start();
     assertNothingLost();
     assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
   }
