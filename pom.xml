@@ -39,6 +39,8 @@
   </modules>
 
   <properties>
+    <!-- The product's version. The artifacts keep theirs, which the frozen modules name. -->
+    <release.version>0.4.0</release.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>

@@ -101,7 +101,7 @@
         </dependency>
       </dependencies>
       <build>
-        <finalName>yardmaster-${project.version}</finalName>
+        <finalName>yardmaster-${release.version}</finalName>
         <plugins>
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
@@ -118,6 +118,40 @@
                   <executable>${java.home}/bin/java</executable>
                   <commandlineArgs>-cp %classpath io.yardmaster.cli.Main settings</commandlineArgs>
                   <outputFile>${project.build.directory}/conf/coordinator.properties</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <id>stage-documents-and-jars</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <delete dir="target/archive"/>
+                    <copy todir="target/archive">
+                      <fileset dir=".." includes="README.md CHANGELOG.md LICENSE docs/** protocol/*.md protocol/src/main/protobuf/** protocol/vectors/**"/>
+                    </copy>
+                    <!-- A link to a file that the archive lacks becomes text. -->
+                    <replaceregexp encoding="UTF-8" flags="g"
+                        match="\[([^\]]*)\]\((?:\.\./)?((?:journal|coordinator|benchmark|tests|bin)/[^)#]*)[^)]*\)"
+                        replace="\1 (`\2` in the source repository)">
+                      <fileset dir="target/archive" includes="**/*.md"/>
+                    </replaceregexp>
+                    <copy todir="target/archive/lib">
+                      <!-- MySQL Connector/J is under the GPL, so the benchmark that needs it stays in the checkout. -->
+                      <fileset dir="target/lib" excludes="com.mysql.* io.yardmaster.benchmark-* io.yardmaster.testing-*"/>
+                      <filtermapper>
+                        <replacestring from="${project.version}" to="${release.version}"/>
+                      </filtermapper>
+                    </copy>
+                  </target>
                 </configuration>
               </execution>
             </executions>

@@ -15,16 +15,8 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${project.build.directory}/archive</directory>
       <outputDirectory/>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE</include>
-        <include>docs/**</include>
-        <include>journal/**</include>
-        <include>protocol/*.md</include>
-      </includes>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/src</directory>
@@ -39,14 +31,7 @@
       <outputDirectory/>
       <includes>
         <include>conf/**</include>
-        <include>lib/**</include>
       </includes>
-      <!-- MySQL Connector/J is under the GPL, so the benchmark that needs it stays in the checkout. -->
-      <excludes>
-        <exclude>lib/com.mysql.*</exclude>
-        <exclude>lib/io.yardmaster.benchmark-*</exclude>
-        <exclude>lib/io.yardmaster.testing-*</exclude>
-      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

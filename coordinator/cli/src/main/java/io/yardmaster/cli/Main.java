@@ -3,6 +3,7 @@ package io.yardmaster.cli;
 import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.common.YardmasterException;
 import java.util.Arrays;
+import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,6 +30,9 @@ public final class Main {
       description = "Shows this help.")
   boolean helpRequested;
 
+  @Option(names = "--version", versionHelp = true, description = "Shows the release's version.")
+  boolean versionRequested;
+
   public static void main(String[] arguments) {
     System.exit(createCommandLine().execute(arguments));
   }
@@ -36,6 +40,9 @@ public final class Main {
   /** Returns the command tree. Every failure prints one line to its error stream. */
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version("yardmaster " + ResourceBundle.getBundle("release").getString("version"));
     ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
     return commandLine
         .setUsageHelpWidth(100)
