@@ -3,6 +3,7 @@ package io.yardmaster.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.metadata.PrecommitRedoLogs;
@@ -30,20 +31,27 @@ class LostRowsTest {
   /** Too many for the journal, so that the load is staged on the nodes. */
   private static final int ROW_COUNT = 20_000;
 
-  private final CoordinatorClient client = TestCluster.getShared().getClient(0);
-  private final String database = TestDatabase.create().name();
+  private static final String DATABASE = "lost_rows";
+
+  private final TestCluster cluster =
+      TestCluster.builder()
+          .setCoordinatorCount(1)
+          .putCoordinatorSetting("max_concurrent_moves", "0")
+          .start();
+  private final CoordinatorClient client = cluster.getClient(0);
 
   @Test
   void reportsMissingPrecommitAndUnblocksPartition() throws IOException {
+    client.executeSql("CREATE DATABASE " + DATABASE);
     client.executeSql(
         "CREATE TABLE %s.t (k INT, v INT NOT NULL) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1"
-            .formatted(database));
+            .formatted(DATABASE));
     waitForAllReplicas("TABLETS", "Version = 1");
-    client.executeSql("INSERT INTO %s.t VALUES (1, 1)".formatted(database));
+    client.executeSql("INSERT INTO %s.t VALUES (1, 1)".formatted(DATABASE));
     long txnId =
         client
             .sendStreamLoad(
-                database, "t", Map.of("two_phase_commit", "true"), "2\t2\n".repeat(ROW_COUNT))
+                DATABASE, "t", Map.of("two_phase_commit", "true"), "2\t2\n".repeat(ROW_COUNT))
             .path("TxnId")
             .asLong();
     waitForAllReplicas("REPLICA STATUS", "Status = 'OK'");
@@ -51,23 +59,23 @@ class LostRowsTest {
     removeStagedRowsets(txnId);
     waitForAllReplicas("REPLICA STATUS", "Status = 'PRECOMMIT_MISSING'");
     CompletableFuture<?> commit =
-        CompletableFuture.runAsync(() -> client.finishTwoPhaseLoad(database, txnId, "commit"));
+        CompletableFuture.runAsync(() -> client.finishTwoPhaseLoad(DATABASE, txnId, "commit"));
     waitForAllReplicas("REPLICA STATUS", "Status = 'VERSION_ERROR'");
     client.executeSql("ADMIN DISCARD LOST ROWS OF TRANSACTION " + txnId);
     commit.join();
 
-    client.executeSql("INSERT INTO %s.t VALUES (3, 3)".formatted(database));
-    assertThat(client.executeSql("SELECT k FROM %s.t ORDER BY k".formatted(database)))
+    client.executeSql("INSERT INTO %s.t VALUES (3, 3)".formatted(DATABASE));
+    assertThat(client.executeSql("SELECT k FROM %s.t ORDER BY k".formatted(DATABASE)))
         .extracting(row -> row.get("k"))
         .containsExactly("1", "3");
   }
 
   @AfterEach
-  void dropDatabase() {
-    client.executeSql("DROP DATABASE " + database + " FORCE");
+  void stopCluster() {
+    cluster.close();
   }
 
-  /** Searches first, so that no repair starts between the removals on successive nodes. */
+  /** Pauses the master, which would otherwise repair one node from the next between removals. */
   private void removeStagedRowsets(long txnId) throws IOException {
     List<NodeProbe> probes = new ArrayList<>();
     List<Map.Entry<NodeProbe, Request.Builder>> removals = new ArrayList<>();
@@ -83,9 +91,12 @@ class LostRowsTest {
                     .setEpoch(probe.fetchNodeInfo().getEpoch())
                     .setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId))));
       }
+      MemberProcess master = cluster.getCluster().getProcess(cluster.getCluster().waitForMaster());
+      master.pause();
       for (Map.Entry<NodeProbe, Request.Builder> removal : removals) {
         removal.getKey().sendRead(removal.getValue());
       }
+      master.resume();
     } finally {
       for (NodeProbe probe : probes) {
         probe.close();
@@ -97,7 +108,7 @@ class LostRowsTest {
     long tabletId =
         Long.parseLong(
             client
-                .executeSql("SHOW TABLETS FROM %s.t".formatted(database))
+                .executeSql("SHOW TABLETS FROM %s.t".formatted(DATABASE))
                 .getFirst()
                 .get("TabletId"));
     if (probe.fetchReplicas().getGetReplicas().getReplicasList().stream()
@@ -119,7 +130,7 @@ class LostRowsTest {
     return Optional.of(request);
   }
 
-  /** Other tests leave backups on the shared cluster too. Only this one has the table's tablet. */
+  /** Returns the backup that has rows of {@code tabletId}. */
   private Optional<ReplicaInfo> findBackup(NodeProbe probe, long tabletId) {
 
     try {
@@ -152,7 +163,7 @@ class LostRowsTest {
   }
 
   private void waitForAllReplicas(String listing, String condition) {
-    String sql = "SHOW %s FROM %s.t WHERE %s".formatted(listing, database, condition);
+    String sql = "SHOW %s FROM %s.t WHERE %s".formatted(listing, DATABASE, condition);
     assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> client.executeSql(sql).size() == 3))
         .as(sql)
         .isTrue();
