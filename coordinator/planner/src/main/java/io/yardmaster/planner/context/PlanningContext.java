@@ -21,8 +21,13 @@ public interface PlanningContext {
   /** Returns the value of NOW(), which must not change during the statement. */
   Instant getStartTime();
 
-  /** Returns the value of USER() and CURRENT_USER(). */
+  /** Returns the value of USER(), which has the client's address. */
   String getUser();
+
+  /** Returns the value of CURRENT_USER(), which has the account's host pattern. */
+  default String getAccount() {
+    return getUser();
+  }
 
   long getConnectionId();
 

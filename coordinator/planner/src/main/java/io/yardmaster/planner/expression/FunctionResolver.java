@@ -121,7 +121,7 @@ public final class FunctionResolver {
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
       case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));
       case "fail if null" -> resolveNullCheck(checkArgumentCount(name, arguments, 3, 3));
-      case "statement_utc_timestamp", "session_time_zone", "database", "user", "connection_id" -> {
+      case "statement_utc_timestamp", "session_time_zone", "database", "user", "current_user", "connection_id" -> {
         checkArgumentCount(name, arguments, 0, 0);
         yield slots.createPlaceholder(
             SlotSource.SessionValue.valueOf(name.toUpperCase(Locale.ROOT)));

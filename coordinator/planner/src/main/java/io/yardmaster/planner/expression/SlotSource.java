@@ -36,6 +36,7 @@ public sealed interface SlotSource {
     SESSION_TIME_ZONE,
     DATABASE,
     USER,
+    CURRENT_USER,
     CONNECTION_ID,
     /** Differs between statements. No function returns it. */
     RANDOM_SEED;
@@ -49,6 +50,7 @@ public sealed interface SlotSource {
             case SESSION_TIME_ZONE -> context.getTimeZone().getId();
             case DATABASE -> context.getCurrentDatabase();
             case USER -> context.getUser();
+            case CURRENT_USER -> context.getAccount();
             case CONNECTION_ID -> context.getConnectionId();
             case RANDOM_SEED -> context.getConnectionId() + " " + context.getStartTime();
           });

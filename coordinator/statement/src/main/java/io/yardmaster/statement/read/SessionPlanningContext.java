@@ -50,6 +50,11 @@ record SessionPlanningContext(
   }
 
   @Override
+  public String getAccount() {
+    return statement.getIdentity().formatAccount(statement.getImageWithoutBarrier());
+  }
+
+  @Override
   public long getConnectionId() {
     return statement.getConnectionId();
   }

@@ -117,9 +117,19 @@ public record Identity(
     return (database.equals(ALL) ? "*" : database) + "." + (table.equals(ALL) ? "*" : table);
   }
 
+  /** Like {@link #toString}, with the account's host pattern instead of the client's address. */
+  public String formatAccount(MetadataImage image) {
+    checkAccountExists(image);
+    return formatName(AccountDirectory.of(image).getUser(user).getHost());
+  }
+
   @Override
   public String toString() {
-    return "'" + user + "'@'" + host + "'";
+    return formatName(host);
+  }
+
+  private String formatName(String hostPart) {
+    return "'" + user + "'@'" + hostPart + "'";
   }
 
   private List<Grant> getGrants(MetadataImage image) {

@@ -192,6 +192,15 @@ class PrivilegeTest {
   }
 
   @Test
+  void returnsAccountAsCurrentUser() throws SQLException {
+    String sql = "SELECT current_user(), current_user, user()";
+
+    assertThat(executeSql(root, sql)).containsExactly("'root'@'%'|'root'@'%'|'root'@'127.0.0.1'");
+    assertThat(executeSql(user, sql))
+        .containsExactly("'%1$s'@'%%'|'%1$s'@'%%'|'%1$s'@'127.0.0.1'".formatted(userName));
+  }
+
+  @Test
   void aUserCannotGainPrivileges() throws SQLException {
     executeSql(root, "GRANT GRANT_PRIV ON *.* TO " + userName);
     executeSql(root, "GRANT ALTER_PRIV, CREATE_PRIV, LOAD_PRIV ON * TO " + userName);
