@@ -15,7 +15,6 @@ import io.yardmaster.planner.plan.LogicalPlan.Sort;
 import io.yardmaster.planner.plan.LogicalPlan.UnionAll;
 import io.yardmaster.planner.plan.LogicalPlan.Values;
 import io.yardmaster.planner.plan.LogicalPlan.Window;
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,8 @@ final class PlanInstantiator {
   private final ConstantFolder folder;
   private final Map<Integer, LogicalPlan> sharedPlans = new HashMap<>();
 
-  PlanInstantiator(List<Constant> slotValues, ZoneId timeZone) {
-    this.folder = new ConstantFolder(slotValues::get, () -> timeZone);
+  PlanInstantiator(ConstantFolder folder) {
+    this.folder = folder;
   }
 
   LogicalPlan instantiatePlan(LogicalPlan plan) {

@@ -1,5 +1,6 @@
 package io.yardmaster.planner;
 
+import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.planner.binder.RelationDependency;
@@ -31,7 +32,10 @@ record PlanTemplate(
   }
 
   private QueryPlan instantiate(List<Constant> slotValues, ZoneId timeZone) {
-    return new QueryPlan(new PlanInstantiator(slotValues, timeZone).instantiatePlan(root), columns);
+    // A constant that fails only if a row reaches it could reveal a hidden row.
+    boolean failsEagerly = dependencies.stream().anyMatch(RelationDependency::hidden);
+    ConstantFolder folder = new ConstantFolder(slotValues::get, () -> timeZone, failsEagerly);
+    return new QueryPlan(new PlanInstantiator(folder).instantiatePlan(root), columns);
   }
 
   /** Returns the plan for another execution, or null if the template is not valid for it. */

@@ -209,8 +209,12 @@ public final class QueryPlanner {
       List<DataType> storedTypes,
       StatementArguments arguments,
       PlanningContext context) {
-    StatementBinder.BoundQuery bound =
-        new StatementBinder(parser, context, arguments).bindQuery(query, storedTypes);
+    StatementBinder binder = new StatementBinder(parser, context, arguments);
+    StatementBinder.BoundQuery bound = binder.bindQuery(query, storedTypes);
+    if (binder.needsViewBarriers(bound)) {
+      bound =
+          new StatementBinder(parser, context, arguments).bindQueryWithViewBarriers(query, storedTypes);
+    }
     return new PlanTemplate(
         Optimizer.optimizeQuery(bound.root(), bound.algebra()),
         bound.columns(),

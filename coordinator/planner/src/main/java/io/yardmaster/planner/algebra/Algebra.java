@@ -211,6 +211,15 @@ public final class Algebra {
         limit.isEmpty() ? null : builder.makeBigintLiteral(BigDecimal.valueOf(limit.getAsLong())));
   }
 
+  /** Returns a LIMIT that removes no row. Only leakproof conditions are moved below it. */
+  public RelNode createBarrier(RelNode input) {
+    return createSort(input, List.of(), 0, OptionalLong.of(Long.MAX_VALUE));
+  }
+
+  public static boolean isBarrier(Sort sort) {
+    return sort.offset == null && getRowLimit(sort.fetch).equals(OptionalLong.of(Long.MAX_VALUE));
+  }
+
   /** Returns the offset or fetch count of a Sort. */
   public static OptionalLong getRowLimit(@Nullable RexNode count) {
     return count == null

@@ -42,6 +42,29 @@ public final class EngineOperators {
             || call.getOperands().stream().anyMatch(EngineOperators::canFail));
   }
 
+  /**
+   * Returns whether no row can make {@code node} fail. Unlike {@link #canFail}, it assumes that a
+   * function fails unless it is known not to.
+   */
+  public static boolean isLeakproof(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return true;
+    }
+    return (!(call.getOperator() instanceof ScalarOperator scalar) || scalar.isLeakproof)
+        && call.getOperands().stream().allMatch(EngineOperators::isLeakproof);
+  }
+
+  private static boolean isLeakproof(Expr.Call call) {
+    return switch (call.function()) {
+      case "cast", "in", "case", "if", "coalesce", "nullif", "greatest", "least", "length", "char_length",
+          "substring", "left", "right", "lower", "upper", "trim", "starts_with", "ends_with", "date", "datediff",
+          "year", "quarter", "month", "day", "hour", "minute" -> true;
+      case "like" -> call.arguments().size() == 2;
+      case "add", "subtract", "multiply" -> Types.isInteger(call.type()) && !canFail(call);
+      default -> false;
+    };
+  }
+
   private static boolean canFail(Expr.Call call) {
     DataType type = call.type();
     return switch (call.function()) {
@@ -99,6 +122,7 @@ public final class EngineOperators {
 
     private final boolean propagatesNull;
     private final boolean canFail;
+    private final boolean isLeakproof;
 
     ScalarOperator(Expr.Call call) {
       super(
@@ -110,6 +134,7 @@ public final class EngineOperators {
           SqlFunctionCategory.USER_DEFINED_FUNCTION);
       function = call.function();
       canFail = canFail(call);
+      isLeakproof = isLeakproof(call);
       propagatesNull =
           NULL_PROPAGATING.contains(function)
               || (function.equals("in")

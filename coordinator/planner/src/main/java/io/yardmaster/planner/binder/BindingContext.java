@@ -25,6 +25,7 @@ final class BindingContext {
   private final Slots slots;
   private final FunctionResolver functions;
   private final PlanLimits limits = new PlanLimits();
+  private final ViewBarriers viewBarriers = new ViewBarriers();
   private final List<RelationDependency> dependencies = new ArrayList<>();
 
   /** Lazy, because the expressions of INSERT and SET need no algebra. */
@@ -60,6 +61,10 @@ final class BindingContext {
 
   PlanLimits getLimits() {
     return limits;
+  }
+
+  ViewBarriers getViewBarriers() {
+    return viewBarriers;
   }
 
   Algebra getAlgebra() {

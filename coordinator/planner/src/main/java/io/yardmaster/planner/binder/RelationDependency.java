@@ -6,9 +6,13 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.PlanningContext;
 
-/** A name that a plan resolved, with the relation that it denoted and that relation's row count. */
+/**
+ * A name that a plan resolved, with the relation that it denoted and that relation's row count.
+ *
+ * @param hidden whether the plan suits a user who may read the relation only through a view
+ */
 public record RelationDependency(
-    String database, String name, boolean insideView, CatalogRelation relation, long rowCount) {
+    String database, String name, boolean insideView, boolean hidden, CatalogRelation relation, long rowCount) {
 
   /** Below this, the size of a table makes no difference to a plan. */
   private static final long SMALL_ROW_COUNT = 1_000;
@@ -20,7 +24,8 @@ public record RelationDependency(
         relation instanceof CatalogRelation.StoredTable(Table table)
             ? countRows(table, context)
             : 0;
-    return new RelationDependency(database, name, insideView, relation, rowCount);
+    boolean hidden = insideView && context.isHidden(database, name);
+    return new RelationDependency(database, name, insideView, hidden, relation, rowCount);
   }
 
   /**
@@ -31,6 +36,9 @@ public record RelationDependency(
    */
   public boolean isUnchanged(PlanningContext context, boolean compareRowCounts) {
     CatalogRelation current = context.resolveRelation(database, name, insideView);
+    if (insideView && !hidden && context.isHidden(database, name)) {
+      return false;
+    }
     if (relation instanceof CatalogRelation.StoredTable(Table planned)
         && current instanceof CatalogRelation.StoredTable(Table table)) {
       return table.id() == planned.id()

@@ -52,6 +52,17 @@ public final class StatementBinder {
     this.scope = Scope.createRoot(session.getCurrentDatabase());
   }
 
+  /** Returns whether {@code query}, which this binder has bound, could reveal hidden rows. */
+  public boolean needsViewBarriers(BoundQuery query) {
+    return context.getViewBarriers().needsBarriers(query.root());
+  }
+
+  /** Like {@link #bindQuery}, with {@link ViewBarriers}. */
+  public BoundQuery bindQueryWithViewBarriers(Query query, List<DataType> storedTypes) {
+    context.getViewBarriers().enableBarriers();
+    return bindQuery(query, storedTypes);
+  }
+
   /** {@code storedTypes} are the types of the columns that will store the result, if any do. */
   public BoundQuery bindQuery(Query query, List<DataType> storedTypes) {
     Relation result = divideExactly(new QueryBinder(context).bindQuery(query, scope), storedTypes);

@@ -75,6 +75,9 @@ final class TableBinder {
     }
     String database = getDatabase(table.name());
     RelationDependency dependency = context.resolveRelation(database, name, scope.viewDepth() > 0);
+    if (dependency.hidden()) {
+      context.getViewBarriers().markHiddenRelation(scope.viewDepth());
+    }
     if (!(dependency.relation() instanceof CatalogRelation.StoredTable)) {
       checkNoPartitions(table);
     }
@@ -89,15 +92,19 @@ final class TableBinder {
               new VirtualTableReader(virtual, context.getSlots())::readRows,
               Field.createFields(qualifier, virtual.columns()));
       case CatalogRelation.View(ViewDefinition view) ->
-          context
-              .shareView(
-                  qualifier,
-                  new QueryBinder(context)
-                      .bindQuery(
-                          context.parseView(view.getQueryText()),
-                          scope.enterView(view.getDefaultDatabase())))
-              .rename(qualifier, view.getColumnNamesList());
+          bindView(view, qualifier).rename(qualifier, view.getColumnNamesList());
     };
+  }
+
+  private Relation bindView(ViewDefinition view, List<String> name) {
+    Relation relation =
+        context.shareView(
+            name,
+            new QueryBinder(context)
+                .bindQuery(
+                    context.parseView(view.getQueryText()),
+                    scope.enterView(view.getDefaultDatabase())));
+    return context.getViewBarriers().finishView(relation, scope.viewDepth() + 1, context.getAlgebra());
   }
 
   private String getDatabase(List<String> name) {

@@ -44,6 +44,11 @@ public interface PlanningContext {
    */
   CatalogRelation resolveRelation(String database, String name, boolean insideView);
 
+  /** Returns whether the user may read the relation only through a view. */
+  default boolean isHidden(String database, String name) {
+    return false;
+  }
+
   /** Waits until the trees of a view with {@code tokenCount} tokens fit into memory, or throws. */
   default void reserveViewMemory(int tokenCount) {}
 }

@@ -26,10 +26,13 @@ public final class ConstantFolder {
 
   private final IntFunction<Constant> slotValues;
   private final Supplier<ZoneId> timeZone;
+  private final boolean failsEagerly;
   private long totalStringLength;
   private int nodeCount;
 
-  public ConstantFolder(IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone) {
+  /** With {@code failsEagerly}, a constant throws its error even if no row would evaluate it. */
+  public ConstantFolder(IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone, boolean failsEagerly) {
+    this.failsEagerly = failsEagerly;
     this.slotValues = slotValues;
     this.timeZone = timeZone;
   }
@@ -37,6 +40,12 @@ public final class ConstantFolder {
   public Expr fold(Expr expression) {
     RequestControl.checkCurrentInLoop(nodeCount++);
     Expr folded = foldNode(expression);
+    if (failsEagerly
+        && folded instanceof Expr.Call
+        && !Expressions.isCallTo(expression, "raise_error")
+        && !Expressions.hasColumns(expression)) {
+      folded = requireConstant(folded);
+    }
     if (folded instanceof Constant(_, String text)) {
       totalStringLength += text.length();
       SqlLimits.checkLimit(

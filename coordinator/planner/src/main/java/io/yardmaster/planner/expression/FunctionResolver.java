@@ -274,7 +274,7 @@ public final class FunctionResolver {
   /** Returns a NULL of {@code type} that fails the query for a row with {@code condition}. */
   private Expr createConditionalError(Expr condition, Expr message, DataType type) {
     Expr error = new Expr.Call("raise_error", type, List.of(convertValue(message, Types.STRING)));
-    return resolveCall("if", condition, error, Expressions.UNTYPED_NULL);
+    return condition.equals(Expressions.TRUE) ? error : resolveCall("if", condition, error, Expressions.UNTYPED_NULL);
   }
 
   /** A constant number of digits decides the scale of the result. */

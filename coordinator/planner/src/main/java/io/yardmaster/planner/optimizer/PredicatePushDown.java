@@ -1,5 +1,9 @@
 package io.yardmaster.planner.optimizer;
 
+import io.yardmaster.planner.algebra.EngineOperators;
+import org.apache.calcite.rel.core.Sort;
+import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import static io.yardmaster.planner.optimizer.FallibleFilterRule.createFilter;
 
 import io.yardmaster.admission.RequestControl;
@@ -33,6 +37,7 @@ final class PredicatePushDown {
                   new FilterIntoJoin(),
                   new JoinConditionPush(),
                   new FilterBelowExplode(),
+                  new FilterBelowBarrier(),
                   matchMovableFilter(CoreRules.FILTER_MERGE.config, Filter.class).toRule(),
                   matchMovableFilter(CoreRules.FILTER_PROJECT_TRANSPOSE.config, Project.class)
                       .toRule(),
@@ -104,18 +109,41 @@ final class PredicatePushDown {
 
     @Override
     public void onMatch(RelOptRuleCall call) {
-      Filter filter = call.rel(0);
       ExplodeNode explode = call.rel(1);
-      List<RexNode> above = new ArrayList<>();
-      List<RexNode> below = new ArrayList<>();
-      for (RexNode conjunct : RelOptUtil.conjunctions(filter.getCondition())) {
-        boolean usesElement = RelOptUtil.InputFinder.bits(conjunct).get(explode.getElementIndex());
-        (usesElement ? above : below).add(conjunct);
+      moveConjunctsBelow(
+          call,
+          conjunct -> !RelOptUtil.InputFinder.bits(conjunct).get(explode.getElementIndex()),
+          explode::withInput);
+    }
+  }
+
+  private static final class FilterBelowBarrier extends RelRule<RelRule.Config> {
+    FilterBelowBarrier() {
+      super(matchMovableFilter(CoreRules.FILTER_MERGE.config, Sort.class));
+    }
+
+    @Override
+    public void onMatch(RelOptRuleCall call) {
+      Sort sort = call.rel(1);
+      if (Algebra.isBarrier(sort)) {
+        moveConjunctsBelow(
+            call, EngineOperators::isLeakproof, input -> sort.copy(sort.getTraitSet(), List.of(input)));
       }
-      if (!below.isEmpty()) {
-        RelNode elements = explode.withInput(createFilter(explode.getInput(), below));
-        call.transformTo(above.isEmpty() ? elements : createFilter(elements, above));
-      }
+    }
+  }
+
+  /** {@code call} matches a filter and its input, which {@code copier} gives another input. */
+  private static void moveConjunctsBelow(
+      RelOptRuleCall call, Predicate<RexNode> isMovable, UnaryOperator<RelNode> copier) {
+    Filter filter = call.rel(0);
+    List<RexNode> above = new ArrayList<>();
+    List<RexNode> below = new ArrayList<>();
+    for (RexNode conjunct : RelOptUtil.conjunctions(filter.getCondition())) {
+      (isMovable.test(conjunct) ? below : above).add(conjunct);
+    }
+    if (!below.isEmpty()) {
+      RelNode copy = copier.apply(createFilter(call.rel(1).getInput(0), below));
+      call.transformTo(above.isEmpty() ? copy : createFilter(copy, above));
     }
   }
 

@@ -83,7 +83,10 @@ public record Diagnostics(Incidents incidents, TrafficCounters traffic) {
             .setDurationMillis(context.getElapsedTime().toMillis())
             .setQueueMillis(result.getQueueTime().toMillis())
             .setSendMillis(context.getTrace().getSendTime().toMillis())
-            .setDetails(String.join("\n", result.describeExecution()));
+            .setDetails(
+                context.getTrace().readsHiddenRelation()
+                    ? "Not recorded: the user lacks SELECT_PRIV on a table that a view reads"
+                    : String.join("\n", result.describeExecution()));
     if (failure != null) {
       profile.setErrorCode(failure.getCode().name()).setErrorMessage(failure.getMessage());
     }

@@ -118,8 +118,18 @@ public final class VisibleCatalog {
     if (!insideView && !TableName.isInformationSchema(name.database())) {
       context.checkPrivilege(Privilege.SELECT_PRIV, name);
       TableLocks.checkRead(context, name);
+    } else if (isHidden(name)) {
+      context.getTrace().markHiddenRelation();
     }
     return lookUpRelation(name);
+  }
+
+  /** Returns whether the user may read {@code name} only through a view. */
+  public boolean isHidden(TableName name) {
+    return !TableName.isInformationSchema(name.database())
+        && !context
+            .getIdentity()
+            .hasPrivilege(context.getImage(), Privilege.SELECT_PRIV, name.database(), name.table());
   }
 
   /** Returns a relation on which the user has any privilege. */

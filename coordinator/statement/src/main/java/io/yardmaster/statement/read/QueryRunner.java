@@ -1,5 +1,7 @@
 package io.yardmaster.statement.read;
 
+import io.yardmaster.statement.support.Errors;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.QueryPlanner;
@@ -161,6 +163,12 @@ public final class QueryRunner {
 
   VirtualTable explainQuery(ExplainStatementContext statement, StatementContext context) {
     QueryPlan plan = planQuery(context, statement.query());
+    if (context.getTrace().readsHiddenRelation()) {
+      throw Errors.createError(
+          ErrorCode.ACCESS_DENIED,
+          "Access denied for user %s: EXPLAIN needs SELECT_PRIV on the tables that a view reads",
+          context.getIdentity());
+    }
     List<String> lines =
         statement.analyze == null
             ? executor.explain(plan.root(), context.getImageWithoutBarrier())

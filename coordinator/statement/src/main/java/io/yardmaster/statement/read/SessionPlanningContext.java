@@ -74,6 +74,11 @@ record SessionPlanningContext(
   }
 
   @Override
+  public boolean isHidden(String database, String name) {
+    return catalog.isHidden(new TableName(database, name));
+  }
+
+  @Override
   public void reserveViewMemory(int tokenCount) {
     statement.getParseTreeMemory().reserveTokens(ResourceGroup.PARSE_TREES, tokenCount);
   }

@@ -16,6 +16,19 @@ public final class StatementTrace {
   private @Nullable StartedQuery query;
   private @Nullable LoadRequest load;
   private long sendNanos;
+  private boolean readsHiddenRelation;
+
+  /**
+   * Returns whether the statement reads, through a view, a relation that its user may not. Its plan
+   * and statistics then describe rows that the view hides.
+   */
+  public boolean readsHiddenRelation() {
+    return readsHiddenRelation;
+  }
+
+  public void markHiddenRelation() {
+    readsHiddenRelation = true;
+  }
 
   public @Nullable StartedQuery getQuery() {
     return query;
