@@ -86,13 +86,14 @@ public final class SqlSession implements AutoCloseable {
     try (context) {
       return context.getControl().callAsCurrent(() -> action.apply(context));
     } catch (RuntimeException e) {
-      YardmasterException error =
+      YardmasterException unredacted =
           describeKeptWrites(
               e instanceof EngineException failure
                   ? EngineErrors.translateFailure(failure)
                   : YardmasterException.from(e));
+      YardmasterException error = StatementRedactor.redactError(unredacted, request.text().sql());
       recorder.recordStatement(context, 0, error);
-      throw StatementRedactor.redactError(error, request.text().sql());
+      throw error;
     }
   }
 

@@ -1,5 +1,8 @@
 package io.yardmaster.statement.security;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.common.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,55 @@ class StatementRedactorTest {
       })
   void masksOnlyPasswords(String sql) {
     assertThat(StatementRedactor.redactText(sql)).isEqualTo(sql.replace("secret", "***"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT * FROM S3('uri' = 's3://b/a', 's3.secret_key' = 'wJal/rXU', 'format' = 'csv')",
+        "LOAD LABEL l (DATA INFILE('a') INTO TABLE t) WITH S3 ('AWS_ACCESS_KEY'='wJal/rXU')",
+        "CREATE CATALOG c PROPERTIES ('fs.azure.account.key.a' = 'wJal/rXU', 'user' = 'a')",
+        "CREATE ROUTINE LOAD l ON t FROM KAFKA ('property.sasl.password' = 'wJal/rXU')",
+        "SET s3_session_token = 'wJal/rXU'",
+        "SELECT * FROM f(api_key => 'wJal/rXU')",
+        "CREATE ENCRYPTKEY k AS 'wJal/rXU'",
+        "SELECT aes_encrypt(card, 'wJal/rXU')",
+        "DELETE FROM tokens WHERE kind IN ('token', 'a') AND city = 'a'"
+      })
+  void masksOnlyKeys(String sql) {
+    assertThat(StatementRedactor.redactText(sql)).isEqualTo(sql.replace("wJal/rXU", "***"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM S3(\"s3.secret_key\" = wJal/rXU)",
+        "SELECT * FROM S3(\"s3.secret_key\": \"wJal/rXU\")",
+        "SELECT * FROM S3(\"s3.secret_key\" \"wJal/rXU\")",
+        "SELECT * FROM S3(\"s3.secret_key\" = \"wJal\" \"rXU\")",
+        "SELECT * FROM S3(\"s3.secret_key = \"wJal/rXU\")",
+        "SELECT * FROM S3(\"s3.secret_key\" = \"wJal/rXU)",
+        "SELECT * FROM S3(“s3.secret_key” = “wJal/rXU”)",
+        "SELECT * FROM S3(`s3.secret_key` = 'wJal/rXU')",
+        "SELECT * FROM S3('uri' = 's3://id:wJal/rXU@bucket/a')",
+        "CREATE CATALOG c PROPERTIES ('jdbc_url' = 'jdbc:mysql://h/d?user=a&password=wJal/rXU')"
+      })
+  void masksMistypedOrEmbeddedKey(String sql) {
+    assertThat(StatementRedactor.redactText(sql)).doesNotContain("wJal", "rXU");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SYNTAX_ERROR | Syntax error near ' = \"wJal' at line 1 | Syntax error at line 1",
+        "INVALID_ARGUMENT | Unknown value wJal/rXU | Unknown value ***"
+      })
+  void masksKeyInError(ErrorCode code, String message, String expectedMessage) {
+    String sql = "SELECT * FROM S3(\"s3.secret_key\" = \"wJal/rXU\")";
+
+    assertThat(StatementRedactor.redactError(new YardmasterException(code, message), sql))
+        .hasMessage(expectedMessage);
   }
 
   @ParameterizedTest

@@ -45,6 +45,16 @@ class AuditLogTest {
   }
 
   @Test
+  void masksSecretKeyOfUnsupportedWrite() throws SQLException {
+    String sql = "INSERT INTO ledger SELECT * FROM S3('s3.secret_key' = '%s')";
+    try (Connection connection = openLedger()) {
+      assertFailsWith(1235, () -> executeSql(connection, sql.formatted("wJalrXU")));
+    }
+
+    assertThat(readEntries("NOT_SUPPORTED")).singleElement().asString().contains(sql.formatted("***"));
+  }
+
+  @Test
   void recordsDeniedLoad() {
     CoordinatorClient root = TestCluster.getShared().getClient(0);
     root.executeSql("CREATE USER " + database.name());
