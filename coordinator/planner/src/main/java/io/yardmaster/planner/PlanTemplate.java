@@ -1,11 +1,11 @@
 package io.yardmaster.planner;
 
-import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.planner.binder.RelationDependency;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.planner.expression.SlotSource;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.plan.LogicalPlan;

@@ -213,7 +213,8 @@ public final class QueryPlanner {
     StatementBinder.BoundQuery bound = binder.bindQuery(query, storedTypes);
     if (binder.needsViewBarriers(bound)) {
       bound =
-          new StatementBinder(parser, context, arguments).bindQueryWithViewBarriers(query, storedTypes);
+          new StatementBinder(parser, context, arguments)
+              .bindQueryWithViewBarriers(query, storedTypes);
     }
     return new PlanTemplate(
         Optimizer.optimizeQuery(bound.root(), bound.algebra()),

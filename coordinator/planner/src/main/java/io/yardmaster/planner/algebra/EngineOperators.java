@@ -56,9 +56,33 @@ public final class EngineOperators {
 
   private static boolean isLeakproof(Expr.Call call) {
     return switch (call.function()) {
-      case "cast", "in", "case", "if", "coalesce", "nullif", "greatest", "least", "length", "char_length",
-          "substring", "left", "right", "lower", "upper", "trim", "starts_with", "ends_with", "date", "datediff",
-          "year", "quarter", "month", "day", "hour", "minute" -> true;
+      case "cast",
+          "in",
+          "case",
+          "if",
+          "coalesce",
+          "nullif",
+          "greatest",
+          "least",
+          "length",
+          "char_length",
+          "substring",
+          "left",
+          "right",
+          "lower",
+          "upper",
+          "trim",
+          "starts_with",
+          "ends_with",
+          "date",
+          "datediff",
+          "year",
+          "quarter",
+          "month",
+          "day",
+          "hour",
+          "minute" ->
+          true;
       case "like" -> call.arguments().size() == 2;
       case "add", "subtract", "multiply" -> Types.isInteger(call.type()) && !canFail(call);
       default -> false;

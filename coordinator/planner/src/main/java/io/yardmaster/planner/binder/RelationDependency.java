@@ -12,7 +12,12 @@ import io.yardmaster.planner.context.PlanningContext;
  * @param hidden whether the plan suits a user who may read the relation only through a view
  */
 public record RelationDependency(
-    String database, String name, boolean insideView, boolean hidden, CatalogRelation relation, long rowCount) {
+    String database,
+    String name,
+    boolean insideView,
+    boolean hidden,
+    CatalogRelation relation,
+    long rowCount) {
 
   /** Below this, the size of a table makes no difference to a plan. */
   private static final long SMALL_ROW_COUNT = 1_000;

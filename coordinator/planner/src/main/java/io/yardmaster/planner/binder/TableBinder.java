@@ -104,7 +104,9 @@ final class TableBinder {
                 .bindQuery(
                     context.parseView(view.getQueryText()),
                     scope.enterView(view.getDefaultDatabase())));
-    return context.getViewBarriers().finishView(relation, scope.viewDepth() + 1, context.getAlgebra());
+    return context
+        .getViewBarriers()
+        .finishView(relation, scope.viewDepth() + 1, context.getAlgebra());
   }
 
   private String getDatabase(List<String> name) {

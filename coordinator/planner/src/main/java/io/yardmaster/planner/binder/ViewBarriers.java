@@ -1,9 +1,9 @@
 package io.yardmaster.planner.binder;
 
-import java.util.BitSet;
 import com.google.common.collect.Sets;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.EngineOperators;
+import java.util.BitSet;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;

@@ -31,7 +31,8 @@ public final class ConstantFolder {
   private int nodeCount;
 
   /** With {@code failsEagerly}, a constant throws its error even if no row would evaluate it. */
-  public ConstantFolder(IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone, boolean failsEagerly) {
+  public ConstantFolder(
+      IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone, boolean failsEagerly) {
     this.failsEagerly = failsEagerly;
     this.slotValues = slotValues;
     this.timeZone = timeZone;

@@ -121,7 +121,12 @@ public final class FunctionResolver {
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
       case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));
       case "fail if null" -> resolveNullCheck(checkArgumentCount(name, arguments, 3, 3));
-      case "statement_utc_timestamp", "session_time_zone", "database", "user", "current_user", "connection_id" -> {
+      case "statement_utc_timestamp",
+          "session_time_zone",
+          "database",
+          "user",
+          "current_user",
+          "connection_id" -> {
         checkArgumentCount(name, arguments, 0, 0);
         yield slots.createPlaceholder(
             SlotSource.SessionValue.valueOf(name.toUpperCase(Locale.ROOT)));
@@ -274,7 +279,9 @@ public final class FunctionResolver {
   /** Returns a NULL of {@code type} that fails the query for a row with {@code condition}. */
   private Expr createConditionalError(Expr condition, Expr message, DataType type) {
     Expr error = new Expr.Call("raise_error", type, List.of(convertValue(message, Types.STRING)));
-    return condition.equals(Expressions.TRUE) ? error : resolveCall("if", condition, error, Expressions.UNTYPED_NULL);
+    return condition.equals(Expressions.TRUE)
+        ? error
+        : resolveCall("if", condition, error, Expressions.UNTYPED_NULL);
   }
 
   /** A constant number of digits decides the scale of the result. */

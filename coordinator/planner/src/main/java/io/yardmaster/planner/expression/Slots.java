@@ -28,7 +28,8 @@ public final class Slots {
   private final Function<SlotSource, Constant> valueReader;
   private final Map<SlotSource, Integer> indexes = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
-  private final ConstantFolder pinningFolder = new ConstantFolder(this::pinSlot, this::pinTimeZone, /* failsEagerly= */ false);
+  private final ConstantFolder pinningFolder =
+      new ConstantFolder(this::pinSlot, this::pinTimeZone, /* failsEagerly= */ false);
 
   /** A placeholder, and the value that it had when the plan was made. */
   public record Slot(SlotSource source, Constant plannedValue, boolean pinned) {

@@ -1,16 +1,15 @@
 package io.yardmaster.planner.optimizer;
 
-import io.yardmaster.planner.algebra.EngineOperators;
-import org.apache.calcite.rel.core.Sort;
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
 import static io.yardmaster.planner.optimizer.FallibleFilterRule.createFilter;
 
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.algebra.ExplodeNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.plan.RelOptRule;
 import org.apache.calcite.plan.RelOptRuleCall;
 import org.apache.calcite.plan.RelOptUtil;
@@ -22,6 +21,7 @@ import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.rel.rules.FilterJoinRule.FilterIntoJoinRule;
 import org.apache.calcite.rel.rules.FilterJoinRule.JoinConditionPushRule;
@@ -127,7 +127,9 @@ final class PredicatePushDown {
       Sort sort = call.rel(1);
       if (Algebra.isBarrier(sort)) {
         moveConjunctsBelow(
-            call, EngineOperators::isLeakproof, input -> sort.copy(sort.getTraitSet(), List.of(input)));
+            call,
+            EngineOperators::isLeakproof,
+            input -> sort.copy(sort.getTraitSet(), List.of(input)));
       }
     }
   }

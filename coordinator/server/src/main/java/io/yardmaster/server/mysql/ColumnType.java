@@ -5,6 +5,7 @@ import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.statement.session.CharacterSet;
+import io.yardmaster.statement.session.Collation;
 
 /**
  * A column's type as MySQL describes it.
@@ -34,8 +35,6 @@ record ColumnType(int code, int length, int decimals) {
 
   /** The value of {@link #decimals} for a type without a fixed number of fraction digits. */
   private static final int VARIABLE_DECIMALS = 31;
-
-  private static final int BINARY_COLLATION = 63;
 
   private static final int UNBOUNDED_STRING_LENGTH = 65_535;
 
@@ -68,6 +67,6 @@ record ColumnType(int code, int length, int decimals) {
   }
 
   int getCollation(CharacterSet characterSet) {
-    return code == VAR_STRING ? characterSet.getCollationId() : BINARY_COLLATION;
+    return code == VAR_STRING ? characterSet.getCollationId() : Collation.BINARY.getId();
   }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import io.yardmaster.metadata.proto.Account;
@@ -21,6 +22,7 @@ import io.yardmaster.statement.security.AccountDirectory;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.security.SecuritySettings;
+import io.yardmaster.statement.session.Collation;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.StatementContext;
@@ -30,6 +32,7 @@ import io.yardmaster.statement.support.TableName;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,9 +78,15 @@ public final class ServerListings {
   }
 
   static VirtualTable listCollations(String columnNames) {
-    return Listing.ofConstants(
-        columnNames,
-        List.of(SystemVariables.COLLATION, SystemVariables.CHARACTER_SET, "46", "Yes", "Yes", "1"));
+    Iterator<String> names = Splitter.on(' ').split(columnNames).iterator();
+    return new Listing<Collation>()
+        .addText(names.next(), Collation::getSqlName)
+        .addText(names.next(), Collation::getCharacterSetName)
+        .addInteger(names.next(), Collation::getId)
+        .addText(names.next(), collation -> collation.isDefault() ? "Yes" : "")
+        .addText(names.next(), _ -> "Yes")
+        .addInteger(names.next(), _ -> 1)
+        .build(() -> Stream.of(Collation.values()));
   }
 
   static VirtualTable listCharacterSets(

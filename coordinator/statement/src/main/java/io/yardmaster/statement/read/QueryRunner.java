@@ -1,6 +1,5 @@
 package io.yardmaster.statement.read;
 
-import io.yardmaster.statement.support.Errors;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
@@ -30,6 +29,7 @@ import io.yardmaster.statement.session.ResultSink;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.session.SystemVariables;
+import io.yardmaster.statement.support.Errors;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;

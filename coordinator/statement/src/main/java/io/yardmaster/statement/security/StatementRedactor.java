@@ -40,7 +40,9 @@ public final class StatementRedactor {
   /** A connection string, JSON document or URL with a secret in it. */
   private static final Pattern EMBEDDED_SECRET =
       Pattern.compile(
-          "(?i)" + SECRET_WORD + "[\\w.-]{0,64}+[\\\\\"' ]{0,8}+[=:]|[?&]sig=|://[^\\s/:@]{0,256}+:[^\\s@]{1,256}+@");
+          "(?i)"
+              + SECRET_WORD
+              + "[\\w.-]{0,64}+[\\\\\"' ]{0,8}+[=:]|[?&]sig=|://[^\\s/:@]{0,256}+:[^\\s@]{1,256}+@");
 
   /** Every later string may be a key. */
   private static final Pattern ENCRYPTION_WORD =

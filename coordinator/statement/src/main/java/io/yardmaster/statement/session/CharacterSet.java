@@ -13,12 +13,12 @@ import java.nio.charset.Charset;
 
 /** The encodings in which a client can send and receive text. Stored text is always UTF-8. */
 public enum CharacterSet {
-  UTF8MB4(UTF_8, 45, 4),
+  UTF8MB4(UTF_8, Collation.UTF8MB4_GENERAL_CI, 4),
   /** MySQL's latin1 is not ISO 8859-1. */
-  LATIN1(Charset.forName("windows-1252"), 8, 1),
+  LATIN1(Charset.forName("windows-1252"), Collation.LATIN1_SWEDISH_CI, 1),
   /** The console of a Western European Windows. */
-  CP850(Charset.forName("IBM850"), 4, 1),
-  ASCII(US_ASCII, 11, 1);
+  CP850(Charset.forName("IBM850"), Collation.CP850_GENERAL_CI, 1),
+  ASCII(US_ASCII, Collation.ASCII_GENERAL_CI, 1);
 
   private static final String EXPECTED_NAMES = "expected utf8mb4, latin1, cp850 or ascii";
 
@@ -26,9 +26,9 @@ public enum CharacterSet {
   private final int collationId;
   private final int maxBytesPerCharacter;
 
-  CharacterSet(Charset charset, int collationId, int maxBytesPerCharacter) {
+  CharacterSet(Charset charset, Collation collation, int maxBytesPerCharacter) {
     this.charset = charset;
-    this.collationId = collationId;
+    this.collationId = collation.getId();
     this.maxBytesPerCharacter = maxBytesPerCharacter;
   }
 

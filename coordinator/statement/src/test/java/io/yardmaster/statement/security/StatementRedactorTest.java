@@ -1,11 +1,11 @@
 package io.yardmaster.statement.security;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.yardmaster.common.YardmasterException;
-import io.yardmaster.common.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementRedactorTest {

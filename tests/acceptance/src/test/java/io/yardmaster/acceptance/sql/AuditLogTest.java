@@ -51,7 +51,10 @@ class AuditLogTest {
       assertFailsWith(1235, () -> executeSql(connection, sql.formatted("wJalrXU")));
     }
 
-    assertThat(readEntries("NOT_SUPPORTED")).singleElement().asString().contains(sql.formatted("***"));
+    assertThat(readEntries("NOT_SUPPORTED"))
+        .singleElement()
+        .asString()
+        .contains(sql.formatted("***"));
   }
 
   @Test
