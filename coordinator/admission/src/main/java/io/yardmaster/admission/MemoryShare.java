@@ -4,6 +4,10 @@ package io.yardmaster.admission;
 public enum MemoryShare {
   /** The input and rows of loads in progress. */
   LOADS,
+  /** The chunks that streaming loads have in flight, beyond one each. */
+  WRITE_WINDOWS,
+  /** The rows of committed loads that only slow replicas still need. */
+  LAGGING_WRITES,
   /** The operators and fetched pages of running queries. */
   QUERIES,
   /** The part of {@link #QUERIES} that stays reserved for as long as clients take to read. */

@@ -50,10 +50,10 @@ public interface MasterClient {
       ThrottleRequest request, Duration timeout);
 
   /**
-   * Keeps the replicas of an open load from moving for a few seconds. Not acknowledged: callers
-   * repeat it.
+   * Keeps the replicas of an open load from moving for a few seconds, so callers repeat it.
+   * Completes once the replica changes that were planned before it are decided.
    */
-  void pinReplicas(ReplicaPins pins, Duration timeout);
+  CompletableFuture<?> pinReplicas(ReplicaPins pins, Duration timeout);
 
   CompletableFuture<Void> executeAdminRequest(AdminRequest request);
 }

@@ -134,8 +134,8 @@ public final class RemoteMasterClient implements MasterClient {
   }
 
   @Override
-  public void pinReplicas(ReplicaPins pins, Duration timeout) {
-    channel.call(MasterMethods.PIN_REPLICAS, pins, timeout, timeout);
+  public CompletableFuture<?> pinReplicas(ReplicaPins pins, Duration timeout) {
+    return channel.call(MasterMethods.PIN_REPLICAS, pins, timeout, timeout);
   }
 
   @Override

@@ -38,7 +38,9 @@ public final class StallDetectingStorageClient implements StorageClient {
   public CompletableFuture<Reply> call(
       String address, TrafficClass trafficClass, Request request, Duration timeout) {
     CompletableFuture<Reply> reply = delegate.call(address, trafficClass, request, timeout);
-    if (trafficClass == TrafficClass.QUERY || trafficClass == TrafficClass.WRITE) {
+    if (trafficClass == TrafficClass.QUERY
+        || trafficClass == TrafficClass.WRITE
+        || trafficClass == TrafficClass.BULK_WRITE) {
       Connection connection = new Connection(address, trafficClass);
       SampledCall previous = sampledCalls.get(connection);
       if (previous == null || previous.outcome().state() == Future.State.SUCCESS) {

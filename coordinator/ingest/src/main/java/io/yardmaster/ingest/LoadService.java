@@ -77,7 +77,7 @@ public final class LoadService {
     this.admission = admission;
     memoryFactory = new LoadMemory.Factory(admission);
 
-    context = new TransactionContext(cluster, loop, workers);
+    context = new TransactionContext(cluster, admission, loop, workers);
     new BacklogExchange(context.limiter(), cluster.master(), loop).start();
     lookup =
         new KeyLookup(
@@ -186,7 +186,7 @@ public final class LoadService {
         "memoryBytes", memoryFactory.getReservedBytes(),
         "activeLabels", (long) activeLabels.size(),
         "pendingWrites", context.limiter().getPendingWriteCount(),
-        "backgroundBytes", context.backgroundBytes().get());
+        "writeBytes", context.writes().getReservedBytes());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -111,7 +111,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   private CompletableFuture<Reply> callNode(
       String address, TrafficClass trafficClass, Request request, Duration timeout) {
     FakeNode node = nodes.get((int) request.getNodeId());
-    return loop.supplyLater(node.replyDelayMillis, () -> node.handleRequest(request));
+    return loop.supplyLater(node.queueRequest(request), () -> node.handleRequest(request));
   }
 
   @Override

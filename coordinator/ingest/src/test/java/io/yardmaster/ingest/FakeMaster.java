@@ -251,8 +251,9 @@ final class FakeMaster implements MasterClient, MetadataView {
   }
 
   @Override
-  public void pinReplicas(ReplicaPins pins, Duration timeout) {
+  public CompletableFuture<?> pinReplicas(ReplicaPins pins, Duration timeout) {
     pinnedPartitionIds.addAll(pins.getPartitionIdsList());
+    return CompletableFuture.allOf();
   }
 
   @Override

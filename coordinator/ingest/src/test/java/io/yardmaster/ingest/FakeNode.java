@@ -46,6 +46,7 @@ final class FakeNode {
   private record StagedRowset(ReplicaModel replica, long size) {}
 
   long replyDelayMillis = 1;
+  double mebibytesPerSecond = Double.POSITIVE_INFINITY;
   Status status = Status.OK;
   long epoch;
   boolean alive = true;
@@ -62,10 +63,20 @@ final class FakeNode {
   private final Set<ReplicaModel> mergeCandidates = new LinkedHashSet<>();
   private final ListMultimap<Long, StagedRowset> stagedByTxnId = ArrayListMultimap.create();
   private double reservedUntilMillis;
+  private double busyUntilMillis;
 
   FakeNode(VirtualLoop loop) {
     this.loop = loop;
     loop.execute(this::startMerges);
+  }
+
+  /** Queues {@code request} behind the earlier ones, and returns the milliseconds to its reply. */
+  long queueRequest(Request request) {
+    double nowMillis = (double) loop.currentTimeMillis();
+    busyUntilMillis =
+        Math.max(busyUntilMillis, nowMillis)
+            + 1_000.0 * request.getSerializedSize() / (1 << 20) / mebibytesPerSecond;
+    return (long) (busyUntilMillis - nowMillis) + replyDelayMillis;
   }
 
   Reply handleRequest(Request request) {

@@ -28,8 +28,7 @@ class StreamingTransactionTest {
   private final Table table = cluster.master.createTable(1, 1, cluster.random);
   private final long partitionId = table.getPartition("p0").id();
   private final WriteSchema schema = WriteSchema.ofAllColumns(table);
-  private final TransactionContext context =
-      new TransactionContext(cluster.contexts.getFirst(), cluster.loop, cluster.loop);
+  private final TransactionContext context = cluster.getService(0).getTransactionContext();
   private final StreamingTransaction transaction =
       new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
   private final List<Long> pinnedPartitionIds = cluster.master.pinnedPartitionIds;

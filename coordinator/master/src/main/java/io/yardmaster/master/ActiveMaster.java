@@ -154,8 +154,7 @@ final class ActiveMaster {
   }
 
   void pinReplicas(ReplicaPins request, CompletableFuture<ReplicaPins> reply) {
-    repairs.pinReplicas(request);
-    reply.complete(ReplicaPins.getDefaultInstance());
+    repairs.pinReplicas(request, () -> reply.complete(ReplicaPins.getDefaultInstance()));
   }
 
   void executeAdminRequest(AdminRequest request, CompletableFuture<AdminReply> reply) {

@@ -10,6 +10,8 @@ public enum TrafficClass {
   PROBE(IoThread.HEARTBEAT),
   COMMAND(IoThread.NODE_COMMANDS),
   WRITE(IoThread.NODE_COMMANDS),
+  /** Large and streamed writes. A node applies the writes of one connection one at a time. */
+  BULK_WRITE(IoThread.NODE_COMMANDS),
   QUERY(IoThread.SHARED);
 
   private final IoThread thread;

@@ -40,7 +40,11 @@ public final class LoadTransaction {
     GROUP,
     /** It is the only version of its partition, so it needs no rate limit. */
     BACKUP,
-    UNGROUPED
+    /** The redo log of a {@link #STREAM}. */
+    STREAM_BACKUP,
+    UNGROUPED,
+    /** Its rows are not kept, so a refused commit cannot be repeated under a new txn_id. */
+    STREAM
   }
 
   private final TransactionContext context;
@@ -70,9 +74,15 @@ public final class LoadTransaction {
             .build();
     redoLog =
         twoPhase && PrecommitRedoLogs.areEnabled(context.getImage())
-            ? new PrecommitRedoLogWriter(context, requestTemplate)
+            ? new PrecommitRedoLogWriter(
+                context, requestTemplate, kind == Kind.STREAM ? Kind.STREAM_BACKUP : Kind.BACKUP)
             : null;
-    writer = new ReplicaWriter(context, requestTemplate, redoLog);
+    writer =
+        new ReplicaWriter(
+            context,
+            requestTemplate,
+            redoLog,
+            /* pinsReplicas= */ kind == Kind.STREAM || kind == Kind.STREAM_BACKUP);
   }
 
   /** Can be called on any thread. */
@@ -123,9 +133,13 @@ public final class LoadTransaction {
             context.loop());
   }
 
-  /** Writes a chunk other than the last. */
+  /** Sends a chunk other than the last, and completes when the next one may be sent. */
   CompletableFuture<Void> writeChunk(Chunk chunk, long deadlineNanos) {
     CompletableFuture<Void> write = sendChunk(chunk, /* last= */ false, deadlineNanos);
+    if (kind != Kind.GROUP) {
+      // A group has reserved the memory of all its chunks.
+      write = write.thenCompose(_ -> writer.awaitWindow());
+    }
     PrecommitRedoLogWriter redoLogWriter = redoLog;
     return abortOnFailure(
         redoLogWriter == null
@@ -133,12 +147,18 @@ public final class LoadTransaction {
             : write.thenCompose(_ -> redoLogWriter.writeItems(deadlineNanos)));
   }
 
+  /** Completes when a majority of each tablet's replicas has all chunks that were sent. */
+  CompletableFuture<Void> awaitMajority() {
+    return abortOnFailure(writer.awaitMajority());
+  }
+
   /** Writes the last chunk and commits. */
   CompletableFuture<CommitDecision> commit(
       Chunk lastChunk, List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
     return abortOnFailure(
         sendChunk(lastChunk, /* last= */ true, deadlineNanos)
-            .thenCompose(_ -> backUpAndCommit(createCommit(labels, options), deadlineNanos)));
+            .thenCompose(_ -> writer.awaitMajority())
+            .thenCompose(_ -> backUpAndCommit(() -> createCommit(labels, options), deadlineNanos)));
   }
 
   /** Has no effect once the commit has been sent. */
@@ -177,20 +197,21 @@ public final class LoadTransaction {
         });
   }
 
+  /** Completes when the chunk has been handed to the replicas' writer. */
   private CompletableFuture<Void> sendChunk(Chunk chunk, boolean last, long deadlineNanos) {
     return awaitReplicas(chunk.partitionIds(), deadlineNanos)
         .thenCompose(
             _ -> {
               context.guard().checkPartitions(chunk.partitionIds());
-              Supplier<CompletableFuture<Void>> write =
-                  () -> startWrite(chunk, last, deadlineNanos);
-              return kind == Kind.GROUP ? write.get() : admitWrite(chunk, deadlineNanos, write);
+              Runnable write = () -> startWrite(chunk, last, deadlineNanos);
+              return kind == Kind.GROUP
+                  ? CompletableFuture.runAsync(write, Runnable::run)
+                  : admitWrite(chunk, deadlineNanos, write);
             });
   }
 
   /** Starts {@code write} once the partitions that the chunk adds can take another version. */
-  private CompletableFuture<Void> admitWrite(
-      Chunk chunk, long deadlineNanos, Supplier<CompletableFuture<Void>> write) {
+  private CompletableFuture<Void> admitWrite(Chunk chunk, long deadlineNanos, Runnable write) {
     List<Long> addedIds =
         chunk.partitionIds().stream().filter(id -> !writer.getPartitionIds().contains(id)).toList();
     Duration maxDelay =
@@ -206,23 +227,19 @@ public final class LoadTransaction {
       delayTimes = delayTimes.plus(LoadPhase.ofDelay(delay), remainingDelay.toNanos());
       context.loop().schedule(remainingDelay, () -> delayElapsed.complete(null));
     }
-    return delayElapsed
-        .thenCompose(_ -> write.get())
+    CompletableFuture<Void> started = delayElapsed.thenRun(write);
+    started
+        .thenCompose(_ -> writer.awaitMajority())
         .whenComplete((_, _) -> context.limiter().finishUngroupedWrite(addedIds));
+    return started;
   }
 
-  private CompletableFuture<Void> startWrite(Chunk chunk, boolean last, long deadlineNanos) {
+  private void startWrite(Chunk chunk, boolean last, long deadlineNanos) {
     context.loop().checkThread();
-    if (ended) {
-      throw new YardmasterException(
-          ErrorCode.TRANSACTION_ABORTED,
-          "txnId=%d was aborted while a chunk waited".formatted(txnId));
-    }
     effects = effects.plus(chunk.effects());
     writeStartNanos = context.loop().nanoTime();
-    CompletableFuture<Void> write = writer.writeChunk(chunk, last, deadlineNanos);
+    writer.writeChunk(chunk, last, deadlineNanos);
     context.cluster().changes().onWrite(chunk.splitByPartition(txnId, chunkCount++, schema));
-    return write;
   }
 
   /** A partition is in the image a moment before the nodes have created its replicas. */
@@ -241,16 +258,18 @@ public final class LoadTransaction {
   /**
    * A refusal of the redo log's commit has the same causes and remedies as one of {@code commit}.
    */
-  private CompletableFuture<CommitDecision> backUpAndCommit(Commit commit, long deadlineNanos) {
+  private CompletableFuture<CommitDecision> backUpAndCommit(
+      Supplier<Commit> commit, long deadlineNanos) {
+    CompletableFuture<Void> pinned = writer.awaitPinnedMajority();
     if (redoLog == null) {
-      return sendCommit(commit, deadlineNanos);
+      return pinned.thenCompose(_ -> sendCommit(commit.get(), deadlineNanos));
     }
     return redoLog
         .commitItems(deadlineNanos)
         .thenCompose(
             refusal -> {
               if (refusal.isEmpty()) {
-                return sendCommit(commit, deadlineNanos);
+                return pinned.thenCompose(_ -> sendCommit(commit.get(), deadlineNanos));
               }
               abort("the commit of its redo log was refused");
               return CompletableFuture.completedFuture(refusal.get());
@@ -259,6 +278,7 @@ public final class LoadTransaction {
 
   private Commit createCommit(List<LoadLabel> labels, CommitOptions options) {
     context.loop().checkThread();
+    writer.throwIfFailed();
     context.guard().checkPartitions(writer.getPartitionIds());
 
     MetadataImage image = context.getImage();
@@ -311,6 +331,7 @@ public final class LoadTransaction {
   private CommitDecision handleOutcome(
       Commit commit, Outcome outcome, @Nullable Throwable failure) {
     context.loop().checkThread();
+    writer.continueInBackground();
     if (failure != null) {
       // Without a decision the rowsets would stay staged. An abort cannot undo a commit, but it
       // would undo a pre-commit that a retry of the label has meanwhile been told about.

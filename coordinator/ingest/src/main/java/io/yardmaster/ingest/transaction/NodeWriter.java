@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
@@ -17,24 +19,33 @@ import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one transaction's items to one node, a request at a time and in order. Writes are
- * idempotent (W1), so a request is repeated across lost connections, epoch changes and a new
- * registration, for as long as the master considers the node alive.
+ * Sends one transaction's items to one node, in order and with several requests in flight. Writes
+ * are idempotent (W1), so the unacknowledged items are sent again across lost connections, epoch
+ * changes and a new registration, for as long as the master considers the node alive.
  */
-final class NodeWriter {
-  /** With one more item of at most a chunk, a request stays below the frame limit (N4). */
-  private static final int MAX_REQUEST_BYTES = 4 << 20;
+final class NodeWriter implements ConnectionWindow.Sender {
+  /** Only a single row or predicate can be larger, and stays below the frame limit (N4). */
+  static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** A transaction with more bytes for the node must not delay the small ones. */
+  private static final int MAX_SMALL_WRITE_BYTES = 1 << 20;
 
   /** Keeps the reply, which may have a message for each item, below the frame limit too. */
   private static final int MAX_REQUEST_ITEMS = 20_000;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A request's timeout also covers the bytes ahead of it on the connection, at this rate. */
+  private static final long MIN_BYTES_PER_SECOND = 2 << 20;
+
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(5), 2, Duration.ofMillis(160));
 
@@ -43,7 +54,23 @@ final class NodeWriter {
     void handleProgress(boolean replicaFailed);
   }
 
-  private record QueuedItem(WriteItem item, ReplicaWrite replica, int chunkIndex) {}
+  private record QueuedItem(
+      WriteItem item, ReplicaWrite replica, RetainedItems.Reference reference) {}
+
+  private static final class SentRequest {
+    final List<QueuedItem> items;
+
+    /** Whether an earlier request was in flight, which this one may have overtaken (O3). */
+    final boolean isPipelined;
+
+    boolean isFinished;
+    @Nullable Reply reply;
+
+    SentRequest(List<QueuedItem> items, boolean isPipelined) {
+      this.items = items;
+      this.isPipelined = isPipelined;
+    }
+  }
 
   private final TransactionContext context;
   private final long nodeId;
@@ -51,12 +78,17 @@ final class NodeWriter {
   private final Listener listener;
   private final List<ReplicaWrite> replicas = new ArrayList<>(2);
 
-  /** The items of the request in flight, followed by the unsent ones. */
-  private final Queue<QueuedItem> queue = new ArrayDeque<>(2);
+  private final Deque<QueuedItem> unsentItems = new ArrayDeque<>(2);
+
+  /** Their replies are handled in this order, in whichever they arrive (N2). */
+  private final Deque<SentRequest> sentRequests = new ArrayDeque<>(1);
+
+  /** Chosen by the first chunk, because only one connection keeps the order of items (N2). */
+  private @Nullable ConnectionWindow window;
 
   private ByteString incarnationId = ByteString.EMPTY;
   private int retryCount;
-  private boolean sending;
+  private boolean isBackingOff;
   private @Nullable YardmasterException failure;
 
   NodeWriter(
@@ -70,7 +102,8 @@ final class NodeWriter {
     this.listener = listener;
   }
 
-  void addItem(WriteItem item, ReplicaWrite replica, int chunkIndex) {
+  /** Queues {@code item}, which has no replica id, and retains {@code reference} meanwhile. */
+  void addItem(WriteItem item, ReplicaWrite replica, RetainedItems.Reference reference) {
     if (failure != null) {
       replica.failure = failure;
       return;
@@ -78,89 +111,126 @@ final class NodeWriter {
     if (item.getSequence() == 0) {
       replicas.add(replica);
     }
-    queue.add(new QueuedItem(item, replica, chunkIndex));
+    reference.retain();
+    unsentItems.add(new QueuedItem(item, replica, reference));
   }
 
-  /** Sends the queued items, unless a request is in flight. Never calls the listener itself. */
-  void sendItems() {
+  /**
+   * Sends the queued items as soon as the connection's window allows. Never calls the listener.
+   *
+   * @param last whether no items will follow
+   */
+  void sendItems(boolean last) {
     context.loop().checkThread();
-    if (sending || queue.isEmpty() || stopIfDead()) {
+    if (unsentItems.isEmpty()) {
       return;
     }
-    WriteRowsRequest.Builder write = requestTemplate.toBuilder();
-    long requestBytes = 0;
-    for (QueuedItem queued : queue) {
-      requestBytes += queued.item().getSerializedSize();
-      if (write.getItemsCount() > 0
-          && (requestBytes > MAX_REQUEST_BYTES || write.getItemsCount() == MAX_REQUEST_ITEMS)) {
-        break;
+    if (window == null) {
+      long byteCount = 0;
+      for (QueuedItem queued : unsentItems) {
+        byteCount += queued.item().getSerializedSize();
       }
-      write.addItems(queued.item());
+      boolean isSmall = last && byteCount <= MAX_SMALL_WRITE_BYTES;
+      window =
+          context
+              .writes()
+              .getConnectionWindow(nodeId, isSmall ? TrafficClass.WRITE : TrafficClass.BULK_WRITE);
+    }
+    window.addSender(this);
+  }
+
+  @Override
+  public int sendRequest() {
+    if (isBackingOff || unsentItems.isEmpty()) {
+      return 0;
     }
     MetadataImage image = context.getImage();
     StorageNode node = image.nodes().get(nodeId);
+    stopIfDead();
+    if (failure != null) {
+      return 0;
+    }
     if (node == null) {
       stopWriting("the node was dropped");
-      return;
+      return 0;
     }
-    sending = true;
+    SentRequest sent = new SentRequest(takeRequestItems(), !sentRequests.isEmpty());
+    sentRequests.add(sent);
+    WriteRowsRequest.Builder write = requestTemplate.toBuilder();
+    for (QueuedItem queued : sent.items) {
+      write.addItems(queued.item().toBuilder().setReplicaId(queued.replica().replicaId));
+    }
     Request request = image.newRequest(nodeId).setWriteRows(write).build();
-    callNode(node, request)
-        .thenCompose(reply -> repeatInStoredEpoch(node, request, reply))
-        .whenCompleteAsync((reply, _) -> handleReply(reply), context.loop());
+    int requestBytes = request.getSerializedSize();
+    ConnectionWindow connection = requireNonNull(window);
+    Duration timeout =
+        REQUEST_TIMEOUT.plusSeconds(connection.getInFlightBytes() / MIN_BYTES_PER_SECOND);
+    Function<Request, CompletableFuture<Reply>> call =
+        attempt ->
+            context
+                .cluster()
+                .storageClient()
+                .call(node.getAddress(), connection.getTrafficClass(), attempt, timeout);
+    call.apply(request)
+        .thenCompose(reply -> repeatInStoredEpoch(call, request, reply))
+        .whenCompleteAsync(
+            (reply, _) -> {
+              sent.reply = reply;
+              sent.isFinished = true;
+              connection.releaseBytes(requestBytes);
+              handleReplies();
+            },
+            context.loop());
+    return requestBytes;
+  }
+
+  private List<QueuedItem> takeRequestItems() {
+    List<QueuedItem> items = new ArrayList<>();
+    long byteCount = 0;
+    while (!unsentItems.isEmpty() && items.size() < MAX_REQUEST_ITEMS) {
+      byteCount += unsentItems.element().item().getSerializedSize();
+      if (byteCount > MAX_REQUEST_BYTES && !items.isEmpty()) {
+        break;
+      }
+      items.add(unsentItems.remove());
+    }
+    return items;
   }
 
   /**
    * A new master may not have reached the node yet. The write is then the same as one sent before
    * the failover: its rowset survives the epoch change (W3), and only a commit gives it an effect.
    */
-  private CompletableFuture<Reply> repeatInStoredEpoch(
-      StorageNode node, Request request, Reply reply) {
+  private static CompletableFuture<Reply> repeatInStoredEpoch(
+      Function<Request, CompletableFuture<Reply>> call, Request request, Reply reply) {
     return reply.getStatus() == Status.FUTURE_EPOCH
-        ? callNode(node, request.toBuilder().setEpoch(reply.getEpoch()).build())
+        ? call.apply(request.toBuilder().setEpoch(reply.getEpoch()).build())
         : CompletableFuture.completedFuture(reply);
   }
 
-  private CompletableFuture<Reply> callNode(StorageNode node, Request request) {
-    return context
-        .cluster()
-        .storageClient()
-        .call(node.getAddress(), TrafficClass.WRITE, request, REQUEST_TIMEOUT);
-  }
-
-  /** Stops, and returns true, if items are outstanding and the master has found the node dead. */
-  boolean stopIfDead() {
-    if (queue.isEmpty() || context.cluster().health().isNodeAlive(nodeId)) {
-      return false;
+  /** Stops if items are outstanding and the master has found the node dead. */
+  void stopIfDead() {
+    if (!isIdle() && !context.cluster().health().isNodeAlive(nodeId)) {
+      stopWriting("the node is not alive");
     }
-    stopWriting("the node is not alive");
-    return true;
   }
 
   /** Sends nothing more, and counts all of the node's replicas as failed. */
   void stopWriting(String reason) {
     failure = new YardmasterException(ErrorCode.REPLICA_UNAVAILABLE, reason);
-    queue.clear();
+    requeueSentItems();
+    unsentItems.forEach(queued -> queued.reference().release());
+    unsentItems.clear();
+    if (window != null) {
+      window.removeSender(this);
+    }
     for (ReplicaWrite replica : replicas) {
       replica.failure = failure;
     }
   }
 
   boolean isIdle() {
-    return queue.isEmpty();
-  }
-
-  /** Returns whether an item of a chunk before {@code chunkIndex} is still unacknowledged. */
-  boolean isBehind(int chunkIndex) {
-    return !queue.isEmpty() && queue.element().chunkIndex() < chunkIndex;
-  }
-
-  long getQueuedBytes() {
-    long byteCount = 0;
-    for (QueuedItem queued : queue) {
-      byteCount += queued.item().getSerializedSize();
-    }
-    return byteCount;
+    return unsentItems.isEmpty() && sentRequests.isEmpty();
   }
 
   /** Returns the process that acknowledged items, or the empty string if none has. */
@@ -168,44 +238,77 @@ final class NodeWriter {
     return incarnationId;
   }
 
-  private void handleReply(@Nullable Reply reply) {
+  private void handleReplies() {
     context.loop().checkThread();
-    if (failure != null) {
-      return;
-    }
-    if (reply == null || isTransient(reply.getStatus())) {
-      context
-          .loop()
-          .schedule(
-              BACKOFF.getDelay(retryCount++), () -> continueSending(/* replicaFailed= */ false));
-      return;
-    }
     boolean replicaFailed = false;
-    if (reply.getStatus() != Status.OK) {
+    while (!sentRequests.isEmpty() && sentRequests.element().isFinished) {
+      replicaFailed |= handleOldestReply();
+    }
+    listener.handleProgress(replicaFailed || failure != null);
+  }
+
+  /** Returns whether the node has refused an item. */
+  private boolean handleOldestReply() {
+    SentRequest request = sentRequests.element();
+    Reply reply = request.reply;
+    if (reply == null || isTransient(reply.getStatus())) {
+      scheduleRetry();
+    } else if (reply.getStatus() != Status.OK) {
       stopWriting(reply.getStatus() + " " + reply.getMessage());
     } else if (!incarnationId.isEmpty() && !incarnationId.equals(reply.getIncarnationId())) {
       // S3: it may have come back with an old disk.
       stopWriting("the node restarted during the load");
+    } else if (request.isPipelined && hasUnexplainedGap(request, reply)) {
+      scheduleRetry();
     } else {
       incarnationId = reply.getIncarnationId();
       retryCount = 0;
-      for (ReplicaResult result : reply.getWriteRows().getResultsList()) {
-        replicaFailed |= result.getStatus() != Status.OK;
-        recordResult(queue.remove().replica(), result);
+      sentRequests.remove();
+      boolean hasRefusal = false;
+      for (int index = 0; index < request.items.size(); index++) {
+        ReplicaResult result = reply.getWriteRows().getResults(index);
+        hasRefusal |= result.getStatus() != Status.OK;
+        recordResult(request.items.get(index).replica(), result);
+        request.items.get(index).reference().release();
       }
+      return hasRefusal;
     }
-    continueSending(replicaFailed);
+    return false;
   }
 
-  private void continueSending(boolean replicaFailed) {
-    sending = false;
-    sendItems();
-    listener.handleProgress(replicaFailed || failure != null);
+  /** A refused item takes no sequence (W1), which explains the gaps of a failed replica. */
+  private static boolean hasUnexplainedGap(SentRequest request, Reply reply) {
+    return IntStream.range(0, request.items.size())
+        .anyMatch(
+            index ->
+                reply.getWriteRows().getResults(index).getStatus() == Status.SEQUENCE_GAP
+                    && request.items.get(index).replica().isUsable());
+  }
+
+  /** Sends all unacknowledged items again, and ignores the replies to their earlier requests. */
+  private void scheduleRetry() {
+    requeueSentItems();
+    isBackingOff = true;
+    context
+        .loop()
+        .schedule(
+            BACKOFF.getDelay(retryCount++),
+            () -> {
+              isBackingOff = false;
+              requireNonNull(window).addSender(this);
+              listener.handleProgress(failure != null);
+            });
+  }
+
+  private void requeueSentItems() {
+    while (!sentRequests.isEmpty()) {
+      sentRequests.removeLast().items.reversed().forEach(unsentItems::addFirst);
+    }
   }
 
   private void recordResult(ReplicaWrite replica, ReplicaResult result) {
     if (result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS) {
-      context.limiter().recordSample(replica.partitionId, replica.createSample(result));
+      context.limiter().recordSample(replica.getPartitionId(), replica.createSample(result));
     }
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;

@@ -36,6 +36,7 @@ final class PrecommitRedoLogWriter {
   private record QueuedMessage(long streamId, MessageLite message) {}
 
   private final TransactionContext context;
+  private final LoadTransaction.Kind kind;
   private final long txnId;
 
   /** The items share their rows with the load's own requests, until they are serialized. */
@@ -45,8 +46,10 @@ final class PrecommitRedoLogWriter {
   private final Map<Long, Long> sizesByStreamId = new HashMap<>();
   private @Nullable CompletableFuture<Target> target;
 
-  PrecommitRedoLogWriter(TransactionContext context, WriteRowsRequest header) {
+  PrecommitRedoLogWriter(
+      TransactionContext context, WriteRowsRequest header, LoadTransaction.Kind kind) {
     this.context = context;
+    this.kind = kind;
     txnId = header.getTxnId();
     messages.add(new QueuedMessage(PrecommitRedoLogFormat.HEADER_STREAM_ID, header));
   }
@@ -96,8 +99,7 @@ final class PrecommitRedoLogWriter {
         .master()
         .execute(command.build())
         .thenCombineAsync(
-            LoadTransaction.begin(
-                context, LoadTransaction.Kind.BACKUP, schema, /* twoPhase= */ false),
+            LoadTransaction.begin(context, kind, schema, /* twoPhase= */ false),
             (outcome, transaction) -> new Target(outcome.getObjectId(), transaction),
             context.loop());
   }

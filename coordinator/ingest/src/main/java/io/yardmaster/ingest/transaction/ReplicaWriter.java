@@ -1,135 +1,168 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
-import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedAcknowledgments;
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one transaction to every replica of the tablets that get a rowset. It proceeds on a
- * majority per tablet and finishes the other replicas in the background, so a slow node costs
- * neither latency nor a clone.
+ * Writes one transaction to every replica of the tablets that get a rowset, with any number of
+ * chunks in flight. It proceeds on a majority per tablet and finishes the other replicas in the
+ * background, so a slow node costs neither latency nor a clone. Runs on the event loop.
  */
 final class ReplicaWriter {
-  /** How many chunks a live node may fall behind before a streaming load waits for it. */
-  static final int MAX_LAG_CHUNKS = 4;
-
   /** Only failures wait for this timer: replies drive the normal path. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Empty items keep the rowsets of an idle streaming load open (W3). */
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
-  /** Well below the time between two rounds of rebalancing. */
-  private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
+  /** Pins on a bare majority block moves, so a pinned commit waits this long for all replicas. */
+  private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(200);
 
-  /** Beyond either limit a slow replica is left to repair. */
+  /** This long after the commit, a slow replica is left to repair. */
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final long MAX_BACKGROUND_BYTES = 32 << 20;
 
   private final TransactionContext context;
   private final WriteRowsRequest requestTemplate;
   private final @Nullable PrecommitRedoLogWriter redoLog;
-
-  /** The written tablets, by partition id and bucket. */
-  private final SortedMap<Long, SortedMap<Integer, TabletWrite>> tabletsByPartition =
-      new TreeMap<>();
-
-  private final List<TabletWrite> tablets = new ArrayList<>();
+  private final @Nullable ReplicaPinner pinner;
+  private final WrittenTablets tablets = new WrittenTablets();
   private final Map<Long, NodeWriter> nodes = new LinkedHashMap<>();
+  private final RetainedItems retainedItems = new RetainedItems();
+  private final StreamWindow window;
+
+  /** The chunks that a majority of some tablet's replicas lacks, oldest first. */
+  private final Queue<PendingChunk> unwrittenChunks = new ArrayDeque<>(1);
+
+  private long unwrittenBytes;
+  private CompletableFuture<Void> lastChunkWritten = CompletableFuture.allOf();
+  private CompletableFuture<Void> windowOpened = CompletableFuture.allOf();
+  private final CompletableFuture<Void> minorityAwaited = new CompletableFuture<>();
   private EventLoop.Cancellable timer;
-  private CompletableFuture<Void> chunkWritten = CompletableFuture.allOf();
-
-  /** The tablets before this index have a majority for the current chunk. */
-  private int writtenTabletCount;
-
-  private int chunkCount;
   private long deadlineNanos;
   private long keepAliveNanos;
-  private long pinNanos;
   private boolean sealed;
-  private long backgroundBytes;
+  private boolean isExcludingMinority;
+  private boolean isInBackground;
+  private @Nullable YardmasterException failure;
 
-  /** {@code redoLog} gets every item, including the empty ones, which also take a sequence (W1). */
+  /**
+   * @param redoLog gets every item, including the empty ones, which also take a sequence (W1)
+   * @param pinsReplicas whether the rows cannot be written again if a replica move fails the commit
+   */
   ReplicaWriter(
       TransactionContext context,
       WriteRowsRequest requestTemplate,
-      @Nullable PrecommitRedoLogWriter redoLog) {
+      @Nullable PrecommitRedoLogWriter redoLog,
+      boolean pinsReplicas) {
     this.context = context;
     this.requestTemplate = requestTemplate;
     this.redoLog = redoLog;
+    pinner = pinsReplicas ? new ReplicaPinner(context, tablets) : null;
+    window = new StreamWindow(context.loop(), context.writes().createWindowReservation());
     keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
-    pinNanos = context.loop().nanoTime();
     timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
   }
 
   /**
-   * Sends a chunk, after the previous one's future has completed normally.
+   * Sends a chunk of any size.
    *
    * @param last stages the rowset of every written tablet
-   * @return completes when a majority of each tablet's voting replicas has everything so far
+   * @param deadlineNanos also applies to the earlier chunks
    */
-  CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
+  void writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
     context.loop().checkThread();
-    updateLayouts();
+    throwIfFailed();
     MetadataImage image = context.getImage();
+    int previousTabletCount = tablets.asList().size();
+    tablets.updateLayouts(image);
     for (long partitionId : chunk.partitionIds()) {
-      addTablets(PartitionGuard.getLivePartition(image, partitionId), chunk);
+      tablets.addTablets(PartitionGuard.getLivePartition(image, partitionId), chunk);
     }
     this.deadlineNanos = deadlineNanos;
     sealed = last;
-    chunkCount++;
-    chunkWritten = new CompletableFuture<>();
-    sendChunk(chunk, _ -> last);
-    if (chunkCount == 1 && !last) {
-      pinReplicas();
+    addPendingChunk(sendChunk(chunk, _ -> last));
+    if (pinner != null && tablets.asList().size() > previousTabletCount) {
+      pinner.renewPins();
     }
     handleProgress(/* replicaFailed= */ true);
-    return chunkWritten;
   }
 
-  /** Stops all writes and the timer, and fails the future of a chunk in flight. */
+  /** Completes when a majority of each tablet's voting replicas has all chunks sent so far. */
+  CompletableFuture<Void> awaitMajority() {
+    return lastChunkWritten;
+  }
+
+  /** Completes when a stream may send its next chunk, without which its memory is unbounded. */
+  CompletableFuture<Void> awaitWindow() {
+    throwIfFailed();
+    CompletableFuture<Void> opened = new CompletableFuture<>();
+    windowOpened = opened;
+    handleProgress(/* replicaFailed= */ false);
+    return opened;
+  }
+
+  /**
+   * After a majority has the last chunk, completes when no replica move can take that majority
+   * before the commit is decided. Without pins it completes at once.
+   */
+  CompletableFuture<Void> awaitPinnedMajority() {
+    if (pinner == null) {
+      return CompletableFuture.allOf();
+    }
+    context.loop().schedule(MINORITY_TIMEOUT, () -> minorityAwaited.complete(null));
+    return minorityAwaited.thenCompose(_ -> pinStagedReplicas(pinner));
+  }
+
+  /** Call it when the commit is decided or has timed out. Slow replicas still get their items. */
+  void continueInBackground() {
+    context.loop().checkThread();
+    isInBackground = true;
+    deadlineNanos = context.loop().nanoTime() + BACKGROUND_TIMEOUT.toNanos();
+    window.shrinkReservation(0);
+    long byteCount = retainedItems.getByteCount();
+    if (byteCount == 0 || !context.writes().tryAddLaggingWriter(this, byteCount)) {
+      close();
+    }
+  }
+
+  /** Stops all writes and the timer, and fails the futures that are pending. */
   void close() {
     context.loop().checkThread();
     timer.cancel();
-    for (NodeWriter node : nodes.values()) {
-      if (!node.isIdle()) {
-        node.stopWriting("no reply before the timeout");
-      }
-    }
-    context.backgroundBytes().addAndGet(-backgroundBytes);
-    backgroundBytes = 0;
-    if (!chunkWritten.isDone()) {
-      chunkWritten.completeExceptionally(
+    stopBusyNodes("no reply before the timeout");
+    window.shrinkReservation(0);
+    context.writes().shrinkLaggingWriter(this, 0);
+    if (failure == null && !isInBackground) {
+      failWrites(
           new YardmasterException(
               ErrorCode.TRANSACTION_ABORTED,
               "txnId=%d was aborted during a write".formatted(requestTemplate.getTxnId())));
+    }
+  }
+
+  /** Throws the failure of an earlier chunk, or {@code TRANSACTION_ABORTED} after an abort. */
+  void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
     }
   }
 
@@ -138,224 +171,193 @@ final class ReplicaWriter {
   }
 
   Set<Long> getPartitionIds() {
-    return tabletsByPartition.keySet();
+    return tablets.getPartitionIds();
   }
 
   List<PartitionWrite> getPartitionWrites() {
-    List<PartitionWrite> writes = new ArrayList<>();
-    tabletsByPartition.forEach(
-        (partitionId, partitionTablets) -> {
-          Partition partition = PartitionGuard.getLivePartition(context.getImage(), partitionId);
-          PartitionWrite.Builder write =
-              PartitionWrite.newBuilder()
-                  .setPartitionId(partitionId)
-                  .setRowCount(
-                      partitionTablets.values().stream().mapToLong(TabletWrite::getRowCount).sum());
-          if (partitionTablets.size() < partition.layout().getBucketCount()) {
-            write.addAllBuckets(partitionTablets.keySet());
-          }
-          writes.add(write.build());
-        });
-    return writes;
+    return tablets.getPartitionWrites(context.getImage());
   }
 
-  /**
-   * Returns the evidence for the commit, relative to the current image: its id limit must cover
-   * partitions created during the load, so replicas added during the load are excluded one by one.
-   */
   StagedReplicas getStagedReplicas() {
-    MetadataImage image = context.getImage();
-    StagedReplicas.Builder evidence = StagedReplicas.newBuilder().setReplicaIdLimit(image.nextId());
-    LongSet listedNodeIds = new LongOpenHashSet(nodes.size());
-    for (Map.Entry<Long, NodeWriter> node : nodes.entrySet()) {
-      long nodeId = node.getKey();
-      ByteString incarnationId = node.getValue().getIncarnationId();
-      if (!incarnationId.isEmpty()) {
-        listedNodeIds.add(nodeId);
-        evidence
-            .addNodeIds(nodeId)
-            .addIncarnationHashes(StagedAcknowledgments.hashIncarnation(incarnationId));
-      }
-    }
-    LongSet stagedReplicaIds = getStagedReplicaIds();
-    tabletsByPartition.forEach(
-        (partitionId, partitionTablets) -> {
-          TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
-          for (int bucket : partitionTablets.keySet()) {
-            for (int slot = layout.getFirstReplicaIndex(bucket);
-                slot < layout.getEndSlot(bucket);
-                slot++) {
-              if (listedNodeIds.contains(layout.getNodeId(slot))
-                  && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
-                evidence.addExcludedReplicaIds(layout.getReplicaId(slot));
+    return tablets.getStagedReplicas(
+        context.getImage(), Maps.transformValues(nodes, NodeWriter::getIncarnationId));
+  }
+
+  private CompletableFuture<Void> pinStagedReplicas(ReplicaPinner replicaPinner) {
+    return replicaPinner
+        .pinOnly(ReplicaWrite::hasAllItems)
+        .thenCompose(
+            hasMajorities -> {
+              throwIfFailed();
+              if (hasMajorities) {
+                return CompletableFuture.allOf();
               }
-            }
-          }
-        });
-    return evidence.build();
+              // A move has replaced a staged replica, so a slower one is needed after all.
+              replicaPinner.pinUsableReplicas();
+              addPendingChunk(new PendingChunk(tablets.asList(), 0, context.loop().nanoTime()));
+              handleProgress(/* replicaFailed= */ true);
+              return lastChunkWritten.thenCompose(_ -> pinStagedReplicas(replicaPinner));
+            });
   }
 
-  private LongSet getStagedReplicaIds() {
-    LongSet replicaIds = new LongOpenHashSet(tablets.size() * 3);
-    for (TabletWrite tablet : tablets) {
-      for (ReplicaWrite replica : tablet.getReplicas()) {
-        if (tablet.hasAllItems(replica)) {
-          replicaIds.add(replica.replicaId);
-        }
+  private void addPendingChunk(PendingChunk chunk) {
+    unwrittenChunks.add(chunk);
+    unwrittenBytes += chunk.getByteCount();
+    lastChunkWritten = chunk.getWritten();
+  }
+
+  private PendingChunk sendChunk(Chunk chunk, Predicate<TabletWrite> requiresItem) {
+    List<TabletWrite> chunkTablets = new ArrayList<>();
+    long byteCount = 0;
+    for (TabletWrite tablet : tablets.asList()) {
+      List<WriteItem> items = tablet.createItems(chunk, requiresItem.test(tablet), sealed);
+      if (!items.isEmpty()) {
+        chunkTablets.add(tablet);
+      }
+      for (WriteItem item : items) {
+        byteCount += item.getSerializedSize();
+        addItem(tablet, item);
       }
     }
-    return replicaIds;
-  }
-
-  private void updateLayouts() {
-    MetadataImage image = context.getImage();
-    tabletsByPartition.forEach(
-        (partitionId, partitionTablets) -> {
-          Partition partition = image.partitions().get(partitionId);
-          if (partition != null) {
-            partitionTablets.values().forEach(tablet -> tablet.updateLayout(partition.layout()));
-          }
-        });
-  }
-
-  /** Asks the master not to move the replicas that this transaction cannot spare. */
-  private void pinReplicas() {
-    updateLayouts();
-    Set<Long> partitionIds =
-        Maps.filterValues(
-                tabletsByPartition,
-                partition -> !partition.values().stream().allMatch(TabletWrite::survivesMove))
-            .keySet();
-    ReplicaPins.Builder pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds);
-    if (context.getImage().supports(Feature.WRITTEN_REPLICA_PINS)) {
-      tablets.stream()
-          .flatMap(tablet -> tablet.getReplicas().stream())
-          .filter(replica -> replica.failure == null)
-          .forEach(replica -> pins.addWrittenReplicaIds(replica.replicaId));
-    }
-    if (pins.getPartitionIdsCount() + pins.getWrittenReplicaIdsCount() > 0) {
-      context.cluster().master().pinReplicas(pins.build(), PIN_INTERVAL);
-    }
-  }
-
-  /** Tablets that share a version counter each need a rowset, if only an empty one (W2, P2). */
-  private void addTablets(Partition partition, Chunk chunk) {
-    Map<Integer, TabletWrite> partitionTablets =
-        tabletsByPartition.computeIfAbsent(partition.id(), _ -> new TreeMap<>());
-    int lastBucket = partition.layout().getBucketCount() - 1;
-    for (int bucket = 0; bucket <= lastBucket; bucket++) {
-      // A commit that lists no bucket means all of them.
-      boolean needsRowset =
-          !partition.hasTabletCounters()
-              || chunk.hasContent(partition.id(), bucket)
-              || (bucket == lastBucket && partitionTablets.isEmpty());
-      if (needsRowset && !partitionTablets.containsKey(bucket)) {
-        TabletWrite tablet = new TabletWrite(partition, bucket);
-        partitionTablets.put(bucket, tablet);
-        tablets.add(tablet);
-      }
-    }
-  }
-
-  private void sendChunk(Chunk chunk, Predicate<TabletWrite> requiresItem) {
-    for (TabletWrite tablet : tablets) {
-      WriteItem.Builder item = tablet.createItem(chunk, requiresItem.test(tablet), sealed);
-      if (item == null) {
-        continue;
-      }
-      if (redoLog != null) {
-        redoLog.addItem(tablet.getPartitionId(), tablet.getLayout(), item.build());
-      }
-      for (ReplicaWrite replica : tablet.getReplicas()) {
-        if (replica.failure == null) {
-          nodes
-              .computeIfAbsent(
-                  replica.nodeId,
-                  id -> new NodeWriter(context, id, requestTemplate, this::handleProgress))
-              .addItem(item.setReplicaId(replica.replicaId).build(), replica, chunkCount);
-        }
-      }
-    }
-    sendRequests();
-  }
-
-  /** The commit waits only for majorities, so their requests go first. */
-  private void sendRequests() {
-    for (TabletWrite tablet : tablets) {
+    // The commit waits only for majorities, so their requests go first.
+    for (TabletWrite tablet : chunkTablets) {
       for (ReplicaWrite replica : tablet.listFirstMajority()) {
         NodeWriter node = nodes.get(replica.nodeId);
         if (node != null) {
-          node.sendItems();
+          node.sendItems(sealed);
         }
       }
     }
-    nodes.values().forEach(NodeWriter::sendItems);
+    nodes.values().forEach(node -> node.sendItems(sealed));
+    return new PendingChunk(chunkTablets, byteCount, context.loop().nanoTime());
   }
 
+  private void addItem(TabletWrite tablet, WriteItem item) {
+    if (redoLog != null) {
+      redoLog.addItem(tablet.getPartitionId(), tablet.getLayout(), item);
+    }
+    RetainedItems.Reference reference = retainedItems.new Reference(item.getSerializedSize());
+    for (ReplicaWrite replica : tablet.getReplicas()) {
+      if (replica.isUsable()) {
+        nodes
+            .computeIfAbsent(
+                replica.nodeId,
+                id -> new NodeWriter(context, id, requestTemplate, this::handleProgress))
+            .addItem(item, replica, reference);
+      }
+    }
+  }
+
+  /** Completing a future can call this method again, so it reads its state anew after each. */
   private void handleProgress(boolean replicaFailed) {
-    if (chunkWritten.isDone()) {
-      if (sealed && nodes.values().stream().allMatch(NodeWriter::isIdle)) {
+    if (isInBackground) {
+      context.writes().shrinkLaggingWriter(this, retainedItems.getByteCount());
+      if (retainedItems.getByteCount() == 0) {
         close();
       }
       return;
     }
-    if (replicaFailed) {
-      writtenTabletCount = 0;
-      try {
-        tablets.forEach(TabletWrite::checkMajorityPossible);
-      } catch (YardmasterException e) {
-        chunkWritten.completeExceptionally(e);
-        return;
-      }
-    }
-    while (writtenTabletCount < tablets.size()
-        && tablets.get(writtenTabletCount).hasMajorityWithAllItems()) {
-      writtenTabletCount++;
-    }
-    if (writtenTabletCount < tablets.size()) {
+    if (failure != null || (replicaFailed && !checkMajoritiesPossible())) {
       return;
     }
-    if (sealed) {
-      // The commit reads its evidence in this call, before a slow node can be given up.
-      chunkWritten.complete(null);
-      continueInBackground();
-    } else if (nodes.values().stream()
-        .noneMatch(node -> node.isBehind(chunkCount - MAX_LAG_CHUNKS))) {
-      chunkWritten.complete(null);
+    window.shrinkReservation(retainedItems.getByteCount());
+    while (!unwrittenChunks.isEmpty() && unwrittenChunks.element().hasMajorities()) {
+      PendingChunk chunk = unwrittenChunks.remove();
+      unwrittenBytes -= chunk.getByteCount();
+      chunk.getWritten().complete(null);
+    }
+    if (sealed && retainedItems.getByteCount() == 0) {
+      minorityAwaited.complete(null);
+    } else if (!windowOpened.isDone() && !isExcludingMinority) {
+      updateWindow();
     }
   }
 
-  private void continueInBackground() {
-    deadlineNanos = context.loop().nanoTime() + BACKGROUND_TIMEOUT.toNanos();
-    backgroundBytes = nodes.values().stream().mapToLong(NodeWriter::getQueuedBytes).sum();
-    if (backgroundBytes == 0
-        || context.backgroundBytes().addAndGet(backgroundBytes) > MAX_BACKGROUND_BYTES) {
-      close();
+  /** Fails the pending chunks, and returns false, if a tablet has too few usable replicas. */
+  private boolean checkMajoritiesPossible() {
+    if (unwrittenChunks.isEmpty()) {
+      return true;
     }
+    unwrittenChunks.forEach(PendingChunk::restartCount);
+    try {
+      tablets.asList().forEach(TabletWrite::checkMajorityPossible);
+      return true;
+    } catch (YardmasterException e) {
+      failWrites(e);
+      return false;
+    }
+  }
+
+  private void updateWindow() {
+    PendingChunk oldest = unwrittenChunks.peek();
+    long queueNanos = oldest == null ? 0 : context.getElapsedNanos(oldest.getSentNanos());
+    if (window.tryAdmitChunk(unwrittenBytes, queueNanos, retainedItems.getByteCount())) {
+      windowOpened.complete(null);
+    } else if (window.hasExceededLagWait()) {
+      excludeMinority();
+    }
+  }
+
+  /** Leaves the nodes that hold up the stream to repair, if the others stay majorities. */
+  private void excludeMinority() {
+    Map<Long, NodeWriter> slowNodes =
+        new LinkedHashMap<>(Maps.filterValues(nodes, node -> !node.isIdle()));
+    Predicate<ReplicaWrite> isOnIdleNode =
+        replica -> replica.isUsable() && !slowNodes.containsKey(replica.nodeId);
+    if (pinner == null || !tablets.hasMajorities(isOnIdleNode)) {
+      return;
+    }
+    isExcludingMinority = true;
+    var _ =
+        pinner
+            .pinOnly(isOnIdleNode)
+            .thenAcceptAsync(
+                hasMajorities -> {
+                  isExcludingMinority = false;
+                  pinner.pinUsableReplicas();
+                  if (hasMajorities) {
+                    slowNodes.values().stream()
+                        .filter(node -> !node.isIdle())
+                        .forEach(node -> node.stopWriting("the node was too slow for the load"));
+                    handleProgress(/* replicaFailed= */ true);
+                  }
+                },
+                context.loop());
+  }
+
+  private void stopBusyNodes(String reason) {
+    for (NodeWriter node : nodes.values()) {
+      if (!node.isIdle()) {
+        node.stopWriting(reason);
+      }
+    }
+  }
+
+  private void failWrites(YardmasterException cause) {
+    failure = cause;
+    for (PendingChunk chunk; (chunk = unwrittenChunks.poll()) != null; ) {
+      chunk.getWritten().completeExceptionally(cause);
+    }
+    windowOpened.completeExceptionally(cause);
+    minorityAwaited.completeExceptionally(cause);
   }
 
   private void checkTimeouts() {
     timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
     long nowNanos = context.loop().nanoTime();
-    boolean awaitsInput = chunkWritten.isDone() && !sealed;
-    boolean replicaFailed = false;
-    for (NodeWriter node : nodes.values()) {
-      replicaFailed |= node.stopIfDead();
-      if (!awaitsInput && !node.isIdle() && nowNanos - deadlineNanos >= 0) {
-        node.stopWriting("no reply before the timeout");
-        replicaFailed = true;
-      }
+    nodes.values().forEach(NodeWriter::stopIfDead);
+    boolean isAwaited = !unwrittenChunks.isEmpty() || !windowOpened.isDone();
+    if ((isAwaited || isInBackground) && nowNanos - deadlineNanos >= 0) {
+      stopBusyNodes("no reply before the timeout");
     }
     if (!sealed && nowNanos - keepAliveNanos >= 0) {
       keepAliveNanos = nowNanos + KEEP_ALIVE_INTERVAL.toNanos();
-      sendChunk(new Chunk.Rows(Map.of(), Map.of(), WriteEffects.NONE), TabletWrite::isOpen);
+      var _ = sendChunk(new Chunk.Rows(Map.of(), Map.of(), WriteEffects.NONE), TabletWrite::isOpen);
     }
-    if (!sealed && nowNanos - pinNanos >= 0) {
-      pinNanos = nowNanos + PIN_INTERVAL.toNanos();
-      pinReplicas();
-      // Its new layouts may lack a replica that the chunk in flight needs.
-      replicaFailed = true;
+    if (pinner != null && !isInBackground) {
+      pinner.renewPins();
     }
-    handleProgress(replicaFailed);
+    // A node can stop without a reply, and a new layout can lack a replica that a chunk needs.
+    handleProgress(/* replicaFailed= */ true);
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The transaction of a load that is too large to buffer, as its own thread sees it. That thread
- * parses and encodes the next chunk while the event loop writes the previous one.
+ * parses and encodes the next chunk while the event loop writes a window of earlier ones.
  */
 public final class StreamingTransaction {
   private final TransactionContext context;
@@ -17,6 +17,7 @@ public final class StreamingTransaction {
 
   private final CompletableFuture<LoadTransaction> transaction;
   private CommitOptions options;
+  private CompletableFuture<LoadTransaction> windowOpened;
   private CompletableFuture<?> previousWrite;
   private long chunkNumber;
 
@@ -26,21 +27,24 @@ public final class StreamingTransaction {
     this.schema = schema;
     this.options = options;
     transaction =
-        LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema, options.twoPhase());
+        LoadTransaction.begin(context, LoadTransaction.Kind.STREAM, schema, options.twoPhase());
+    windowOpened = transaction;
     previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();
   }
 
   /**
-   * Blocks until the replicas have taken the previous chunk, and throws if they have not. It asks
+   * Blocks until the window admits another chunk, and throws if an earlier one has failed. It asks
    * for the {@code deadline} after that wait.
    */
   public void writeRows(PartitionedRows rows, LongSupplier deadline) {
     Chunk chunk = prepareChunk(rows);
     long deadlineNanos = deadline.getAsLong();
-    previousWrite =
-        transaction.thenComposeAsync(open -> open.writeChunk(chunk, deadlineNanos), context.loop());
+    windowOpened =
+        transaction.thenComposeAsync(
+            open -> open.writeChunk(chunk, deadlineNanos).thenApply(_ -> open), context.loop());
+    previousWrite = windowOpened.thenComposeAsync(LoadTransaction::awaitMajority, context.loop());
   }
 
   /** Blocks like {@link #writeRows}, and then commits asynchronously. */
@@ -55,6 +59,11 @@ public final class StreamingTransaction {
   }
 
   /** Returns what the next call would block on, for a caller that must not block. */
+  public CompletableFuture<?> getWindowOpened() {
+    return windowOpened;
+  }
+
+  /** Returns what completes when a majority of each tablet's replicas has all earlier chunks. */
   public CompletableFuture<?> getPreviousWrite() {
     return previousWrite;
   }
@@ -71,7 +80,7 @@ public final class StreamingTransaction {
 
   private Chunk prepareChunk(PartitionedRows rows) {
     Chunk chunk = Chunk.Rows.encode(schema, rows, context.getImage(), chunkNumber++);
-    Futures.await(previousWrite);
+    Futures.await(windowOpened);
     return chunk;
   }
 }

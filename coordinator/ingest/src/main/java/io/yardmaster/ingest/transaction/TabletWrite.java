@@ -5,6 +5,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
@@ -18,19 +19,33 @@ import org.jspecify.annotations.Nullable;
 /** The progress of one transaction's rowset on the replicas of one tablet. */
 final class TabletWrite {
   /** One replica's rowset. */
-  static final class ReplicaWrite {
-    final long partitionId;
+  final class ReplicaWrite {
     final long nodeId;
     final long replicaId;
     final long visibleVersion;
     int acknowledgedItemCount;
     @Nullable YardmasterException failure;
 
-    ReplicaWrite(long partitionId, long nodeId, long replicaId, long visibleVersion) {
-      this.partitionId = partitionId;
+    ReplicaWrite(long nodeId, long replicaId, long visibleVersion) {
       this.nodeId = nodeId;
       this.replicaId = replicaId;
       this.visibleVersion = visibleVersion;
+    }
+
+    long getPartitionId() {
+      return partitionId;
+    }
+
+    boolean isUsable() {
+      return failure == null;
+    }
+
+    boolean hasItems(int count) {
+      return isUsable() && acknowledgedItemCount >= count;
+    }
+
+    boolean hasAllItems() {
+      return hasItems(itemCount);
     }
 
     ReplicaSample createSample(ReplicaResult result) {
@@ -62,7 +77,6 @@ final class TabletWrite {
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       ReplicaWrite replica =
           new ReplicaWrite(
-              partitionId,
               layout.getNodeId(slot),
               layout.getReplicaId(slot),
               partition.getVisibleTabletVersion(bucket));
@@ -82,10 +96,10 @@ final class TabletWrite {
   }
 
   /** Returns whether every replica is written, and a majority is left if one of them moves. */
-  boolean survivesMove() {
+  boolean survivesMove(Predicate<ReplicaWrite> isWritten) {
     int firstReplicaIndex = layout.getFirstReplicaIndex(bucket);
     return IntStream.range(firstReplicaIndex, layout.getEndSlot(bucket))
-            .allMatch(slot -> testSlot(slot, replica -> replica.failure == null))
+            .allMatch(slot -> testSlot(slot, isWritten))
         && layout.hasMajority(bucket, slot -> slot != firstReplicaIndex);
   }
 
@@ -110,39 +124,46 @@ final class TabletWrite {
     return rowCount;
   }
 
+  int getItemCount() {
+    return itemCount;
+  }
+
   boolean isOpen() {
     return itemCount > 0;
   }
 
   /**
-   * Returns the tablet's next item, without a replica id.
+   * Returns the tablet's next items, without a replica id. Each fits one request.
    *
    * @param required whether to return an item even if {@code chunk} has no content for the tablet
    */
-  WriteItem.@Nullable Builder createItem(Chunk chunk, boolean required, boolean last) {
+  List<WriteItem> createItems(Chunk chunk, boolean required, boolean last) {
     WriteItem.Builder item = WriteItem.newBuilder();
     chunk.setContent(partitionId, bucket, item);
-    if (!required && !item.hasBatch()) {
-      return null;
+    if (!item.hasBatch()) {
+      return required ? List.of(finishItem(item, last)) : List.of();
     }
+    List<ColumnBatch> batches =
+        BatchSplitter.splitBatch(item.getBatch(), NodeWriter.MAX_REQUEST_BYTES);
+    List<WriteItem> items = new ArrayList<>(batches.size());
+    for (ColumnBatch batch : batches) {
+      items.add(finishItem(item.setBatch(batch), last && items.size() == batches.size() - 1));
+    }
+    return items;
+  }
+
+  private WriteItem finishItem(WriteItem.Builder item, boolean last) {
     rowCount += item.getBatch().getRowCount();
     return item.setTabletId(layout.getTabletId(bucket))
         .setSequence(itemCount++)
         .setLast(last)
-        .setTotalRowCount(last ? rowCount : 0);
-  }
-
-  boolean hasAllItems(ReplicaWrite replica) {
-    return replica.failure == null && replica.acknowledgedItemCount == itemCount;
-  }
-
-  boolean hasMajorityWithAllItems() {
-    return hasMajority(this::hasAllItems);
+        .setTotalRowCount(last ? rowCount : 0)
+        .build();
   }
 
   /** Throws if so many replicas have failed that the rest are no majority. */
   void checkMajorityPossible() {
-    if (hasMajority(replica -> replica.failure == null)) {
+    if (hasMajority(ReplicaWrite::isUsable)) {
       return;
     }
     ErrorCode code = ErrorCode.REPLICA_UNAVAILABLE;
@@ -162,7 +183,7 @@ final class TabletWrite {
             .formatted(layout.getTabletId(bucket), causes));
   }
 
-  private boolean hasMajority(Predicate<ReplicaWrite> test) {
+  boolean hasMajority(Predicate<ReplicaWrite> test) {
     return layout.hasMajority(bucket, slot -> testSlot(slot, test));
   }
 

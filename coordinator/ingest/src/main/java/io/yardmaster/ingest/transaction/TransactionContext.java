@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Comparators;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.version.VersionRateLimiter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
@@ -13,14 +14,12 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
  * What the transactions of one coordinator share. Its methods are thread-safe.
  *
  * @param workers runs computations that would hold up the event loop
- * @param backgroundBytes the size of the writes that only slow replicas still need
  */
 public record TransactionContext(
     ClusterContext cluster,
@@ -28,7 +27,7 @@ public record TransactionContext(
     Executor workers,
     PartitionGuard guard,
     VersionRateLimiter limiter,
-    AtomicLong backgroundBytes,
+    WriteResources writes,
     Duration commitTimeout,
     Duration publishTimeout,
     Duration precommitTimeout) {
@@ -36,14 +35,15 @@ public record TransactionContext(
   /** Fewer bytes of rows take less time to process than to hand to another thread. */
   private static final long MIN_WORKER_BYTES = 64 * 1024;
 
-  public TransactionContext(ClusterContext cluster, EventLoop loop, Executor workers) {
+  public TransactionContext(
+      ClusterContext cluster, Admission admission, EventLoop loop, Executor workers) {
     this(
         cluster,
         loop,
         workers,
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
         new VersionRateLimiter(loop, cluster.meterRegistry()),
-        new AtomicLong(),
+        new WriteResources(admission),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT));

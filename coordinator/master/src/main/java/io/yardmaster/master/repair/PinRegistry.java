@@ -7,8 +7,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What the open streaming loads have reported in the last seconds. A new replica lacks the rows
@@ -26,16 +29,35 @@ final class PinRegistry {
   private final MasterContext masterContext;
   private final Queue<Pin> pins = new ArrayDeque<>();
 
+  /** One future for each replica change that is planned and not yet decided. */
+  private final Map<Long, CompletableFuture<Void>> pendingChanges = new HashMap<>();
+
+  private long changeCount;
+
   PinRegistry(MasterContext masterContext) {
     this.masterContext = masterContext;
   }
 
-  void addPins(ReplicaPins request) {
+  /** Registers a planned replica change. Run the result once the change is decided. */
+  Runnable addPendingChange() {
+    CompletableFuture<Void> decision = new CompletableFuture<>();
+    long changeNumber = changeCount++;
+    pendingChanges.put(changeNumber, decision);
+    return () -> {
+      pendingChanges.remove(changeNumber);
+      decision.complete(null);
+    };
+  }
+
+  /** Runs {@code callback} once the changes that were planned without these pins are decided. */
+  void addPins(ReplicaPins request, Runnable callback) {
     pins.add(
         new Pin(
             new LongOpenHashSet(request.getPartitionIdsList()),
             new LongOpenHashSet(request.getWrittenReplicaIdsList())));
     masterContext.schedule(PIN_DURATION, pins::remove);
+    CompletableFuture.allOf(pendingChanges.values().toArray(CompletableFuture[]::new))
+        .thenRun(callback);
   }
 
   boolean isPinned(long partitionId) {

@@ -169,9 +169,12 @@ public final class RepairScheduler {
     return context.divergence().hasDivergedReplica(partitionId);
   }
 
-  /** For a few seconds, starts no move in the partitions, and keeps the load's majorities. */
-  public void pinReplicas(ReplicaPins request) {
-    context.pins().addPins(request);
+  /**
+   * For a few seconds, starts no move in the partitions, and keeps the load's majorities. Runs
+   * {@code callback} once the replica changes that were planned without these pins are decided.
+   */
+  public void pinReplicas(ReplicaPins request, Runnable callback) {
+    context.pins().addPins(request, callback);
   }
 
   /** Runs {@code commit} at once, unless a repair has paused the commits of the table. */

@@ -547,12 +547,14 @@ final class TabletRepair implements RepairPlanner.NodeView {
       continueAfterRefusal(planner, change);
       return;
     }
+    Runnable onDecided = context.pins().addPendingChange();
     context
         .changeGate()
         .proposeChange(
             planner.partition().tableId(),
             change.build(),
             outcome -> {
+              onDecided.run();
               if (MasterContext.isAccepted(outcome)) {
                 releasePause();
                 onAccepted.run();

@@ -1,5 +1,6 @@
 package io.yardmaster.rpc.netty;
 
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -10,6 +11,7 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The frames of the storage protocol, and the client's {@code Hello} (N1). */
 final class StorageProtocol implements ClientProtocol<Frame> {
@@ -43,8 +45,19 @@ final class StorageProtocol implements ClientProtocol<Frame> {
   }
 
   static ByteBuf encodeFrame(ByteBufAllocator allocator, Frame frame) {
-    return Sockets.allocateFrame(allocator, frame.getSerializedSize())
-        .writeBytes(frame.toByteArray());
+    int frameBytes = frame.getSerializedSize();
+    ByteBuf buffer = Sockets.allocateFrame(allocator, frameBytes);
+    // The only copy of a write's rows between their encoding and the socket.
+    CodedOutputStream output =
+        CodedOutputStream.newInstance(buffer.nioBuffer(buffer.writerIndex(), frameBytes));
+    try {
+      frame.writeTo(output);
+      output.flush();
+    } catch (IOException e) {
+      buffer.release();
+      throw new UncheckedIOException(e);
+    }
+    return buffer.writerIndex(buffer.writerIndex() + frameBytes);
   }
 
   static ByteBuf encodeStatusReply(ByteBufAllocator allocator, long callId, Status status) {

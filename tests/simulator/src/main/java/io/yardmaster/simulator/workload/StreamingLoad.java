@@ -52,14 +52,14 @@ final class StreamingLoad {
             .setLabel(request.label())
             .setAttemptId(scheduler.getRandom().nextLong())
             .build();
-    CompletableFuture<?> ready = awaitPreviousWrite();
+    CompletableFuture<?> ready = awaitWindow();
     for (int row = 0; row < rows.getRowCount() - 1; row++) {
       PartitionedRows chunk = createChunk(rows, row);
       ready =
           ready
               .thenRun(() -> transaction.writeRows(chunk, deadline))
               .thenCompose(_ -> awaitInput())
-              .thenCompose(_ -> awaitPreviousWrite());
+              .thenCompose(_ -> awaitWindow());
     }
     PartitionedRows lastChunk = createChunk(rows, rows.getRowCount() - 1);
     return ready
@@ -67,8 +67,8 @@ final class StreamingLoad {
         .whenComplete((_, _) -> transaction.abort());
   }
 
-  private CompletableFuture<?> awaitPreviousWrite() {
-    return transaction.getPreviousWrite().thenRunAsync(() -> {}, clientLoop);
+  private CompletableFuture<?> awaitWindow() {
+    return transaction.getWindowOpened().thenRunAsync(() -> {}, clientLoop);
   }
 
   private CompletableFuture<?> awaitInput() {
