@@ -7,19 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.cli.cluster.CoordinatorClient;
-import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
-import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,44 +23,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Follows docs/upgrading.md under checked traffic, on a cluster that release 0.1.0 created.
+ * Follows docs/upgrading.md under checked traffic, on a cluster that the previous release created.
  * docs/fault-testing.md has the commands that build that release and run this test.
  */
 @Tag("long")
 @EnabledIfSystemProperty(named = RollingUpgradeTest.LIBRARY_PROPERTY, matches = ".+")
 class RollingUpgradeTest {
-  /** Names the directory with the jars of release 0.1.0. */
+  /** Names the directory with the jars of release 0.3.0. */
   static final String LIBRARY_PROPERTY = "yardmaster.previous.lib";
-
-  private static final String PREVIOUS_CLASS_PATH = System.getProperty(LIBRARY_PROPERTY) + "/*";
 
   /** Small, so that each release reads the other's snapshots, from its disk and from the master. */
   private static final int SNAPSHOT_ENTRY_COUNT = 30;
 
-  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 3";
+  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 4";
 
   private LoadedCluster loaded;
   private LocalCluster cluster;
+  private EarlierRelease previousRelease;
   private int tableCount;
-  private final Set<Member> upgradedVoters = new HashSet<>();
 
   @BeforeEach
   void startPreviousRelease() {
     TestCluster testCluster =
         TestCluster.builder()
             .setNodeCount(3)
-            // A smaller heap would add settings that release 0.1.0 does not know.
             .addNodeJvmOption("-Xmx1g")
             .putCoordinatorSetting("snapshot_entry_count", String.valueOf(SNAPSHOT_ENTRY_COUNT))
             .putNodeSetting("report_interval", "2s")
             .enableNetworkFaults()
             .build();
     cluster = testCluster.getCluster();
-    for (Member voter : cluster.getCoordinators()) {
-      bootstrapWithPreviousRelease(voter);
-      startWithPreviousRelease(voter);
-    }
-    cluster.start();
+    previousRelease = new EarlierRelease(cluster, System.getProperty(LIBRARY_PROPERTY));
+    previousRelease.createCluster();
     loaded =
         LoadedCluster.startTraffic(
             testCluster, LoadedCluster.SMALL_WAREHOUSE, LoadedCluster.LIGHT_TRAFFIC);
@@ -88,20 +77,24 @@ class RollingUpgradeTest {
     client.executeSql("DROP TABLE " + droppedTable);
     client.executeSql("ALTER TABLE " + table + " DROP PARTITION high");
     long transactionId = table.preCommitLoad(client, "prepared", 2);
+    ProbeTable stagedTable = ProbeTable.create(client, "staged");
+    long stagedTransactionId = stagedTable.preCommitLargeLoad(client, "staged", 2);
 
-    voters.subList(0, 2).forEach(voter -> restartVoter(voter, this::startWithCurrentRelease));
+    voters.subList(0, 2).forEach(voter -> restartVoter(voter, cluster::startMember));
     assertThatThrownBy(() -> client.executeSql(RAISE_LEVEL))
-        .hasStackTraceContaining("supports only level 1");
+        .hasStackTraceContaining("supports only level 3");
     runStatementsUnderEachMaster();
-    restartVoter(voters.get(1), this::startWithPreviousRelease);
+    restartVoter(voters.get(1), previousRelease::startMember);
     runStatementsUnderEachMaster();
-    voters.subList(1, 3).forEach(voter -> restartVoter(voter, this::startWithCurrentRelease));
-    assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("1");
-    client.executeSql(RAISE_LEVEL);
+    voters.subList(1, 3).forEach(voter -> restartVoter(voter, cluster::startMember));
     assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("3");
+    client.executeSql(RAISE_LEVEL);
+    assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("4");
 
     assertThat(table.selectIds(client)).containsExactly(1L);
     assertThat(ProbeTable.commitLoad(client, transactionId)).contains("commit successfully");
+    assertThat(ProbeTable.commitLoad(client, stagedTransactionId)).contains("commit successfully");
+    assertThat(stagedTable.selectIds(client)).hasSize(ProbeTable.PADDING_ROW_COUNT + 1);
     client.executeSql("RECOVER PARTITION high FROM " + table);
     client.executeSql("RECOVER TABLE " + droppedTable);
     for (CoordinatorClient reader : loaded.getClients()) {
@@ -131,11 +124,11 @@ class RollingUpgradeTest {
       master
           .client()
           .executeSql("ALTER SYSTEM TRANSFER MASTER TO '%s'".formatted(master.address()));
-      loaded.getClients().forEach(client -> runStatements(client, upgradedVoters.contains(master)));
+      loaded.getClients().forEach(client -> runStatements(client));
     }
   }
 
-  private void runStatements(CoordinatorClient client, boolean isMasterUpgraded) {
+  private void runStatements(CoordinatorClient client) {
     ProbeTable table = ProbeTable.create(client, "mixed" + tableCount++);
     client.executeSql("TRUNCATE TABLE " + table);
     long transactionId = table.preCommitLoad(client, table.name(), 1, ProbeTable.HIGH_ID);
@@ -151,17 +144,15 @@ class RollingUpgradeTest {
         .allSatisfy(reader -> assertThat(table.selectIds(reader)).containsExactly(2L));
     assertEqualOnAllCoordinators("SHOW PARTITIONS FROM " + table);
     table.preCommitLoad(client, table.name() + "-dropped", 3);
-    if (isMasterUpgraded) {
-      assertThatThrownBy(() -> client.executeSql("DROP TABLE " + table))
-          .hasStackTraceContaining("pre-commit");
-      client.executeSql("DROP TABLE " + table + " FORCE");
-    } else {
-      client.executeSql("DROP TABLE " + table);
-    }
+
+    assertThatThrownBy(() -> client.executeSql("DROP TABLE " + table))
+        .hasStackTraceContaining("pre-commit");
+    client.executeSql("DROP TABLE " + table + " FORCE");
+
     assertEqualOnAllCoordinators("SHOW CATALOG RECYCLE BIN");
   }
 
-  /** Release 0.1.0 has no digest, and its next restart may replace its image with the master's. */
+  /** Digests are compared only within one release. */
   private void assertEqualOnAllCoordinators(String listing) {
     assertThat(loaded.getClients().stream().map(client -> client.executeSql(listing)).distinct())
         .hasSize(1);
@@ -169,17 +160,17 @@ class RollingUpgradeTest {
 
   private void assertPreviousReleaseStops(Member voter) {
     stopVoter(voter);
-    startWithPreviousRelease(voter);
+    previousRelease.startMember(voter);
     Polling.requireWithin(
         TIMEOUT, voter + " to exit", () -> !cluster.getProcess(voter).isRunning());
-    assertThat(voter.logFile()).content(UTF_8).contains("formatVersion=3");
-    restartVoter(voter, this::startWithCurrentRelease);
+    assertThat(voter.logFile()).content(UTF_8).contains("formatVersion=4");
+    restartVoter(voter, cluster::startMember);
   }
 
   private void assertPreviousReleaseCannotJoin(CoordinatorClient client) {
     Member outdated = cluster.getDirectory().addMember(MemberKind.COORDINATOR, Map.of());
     loaded.network.addMember(outdated);
-    startWithPreviousRelease(outdated);
+    previousRelease.startMember(outdated);
     Polling.requireWithin(
         TIMEOUT, outdated + " to start", () -> outdated.client().fetchHealth().isAvailable());
     assertThatThrownBy(
@@ -200,33 +191,6 @@ class RollingUpgradeTest {
       voter.client().executeSql("ALTER SYSTEM TRANSFER MASTER");
     }
     MemberProcess.terminateAll(List.of(cluster.getProcess(voter)));
-  }
-
-  private void startWithCurrentRelease(Member voter) {
-    upgradedVoters.add(voter);
-    cluster.startMember(voter);
-  }
-
-  private void startWithPreviousRelease(Member voter) {
-    upgradedVoters.remove(voter);
-    cluster.startMember(voter, Map.of("CLASSPATH", PREVIOUS_CLASS_PATH));
-  }
-
-  private static void bootstrapWithPreviousRelease(Member voter) {
-    Directories.deleteTree(voter.dataDirectory());
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    // The configuration's data_directory is relative to the cluster's directory.
-    ProgramResult.runProgram(
-            "",
-            List.of(
-                "env",
-                "--chdir=" + voter.clusterDirectory(),
-                java,
-                "--class-path=" + PREVIOUS_CLASS_PATH,
-                "io.yardmaster.cli.Main",
-                "bootstrap",
-                "--config=" + voter.configFile()))
-        .requireSuccess();
   }
 
   private List<String> selectFrontendColumn(String columnName) {

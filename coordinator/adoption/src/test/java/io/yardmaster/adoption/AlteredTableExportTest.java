@@ -9,23 +9,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** Restores what CREATE TABLE cannot express from a manifest. */
 class AlteredTableExportTest {
   private static final String ADD_COLUMN =
       "ALTER TABLE freight.daily ADD COLUMN loaded DATETIME(6) DEFAULT CURRENT_TIMESTAMP";
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void keepsTemporaryPartitionAndTimeOfAddedColumn(int featureLevel) throws IOException {
+  @Test
+  void keepsTemporaryPartitionAndTimeOfAddedColumn() throws IOException {
     try (CutOverFixture fixture =
-        new CutOverFixture(
-            TestCluster.builder()
-                .putCoordinatorSetting("bootstrap_feature_level", String.valueOf(featureLevel))
-                .setCoordinatorCount(1)
-                .setNodeCount(3))) {
+        new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3))) {
+
       fixture.adoptTier();
       executeSql(
           fixture,
@@ -51,35 +46,18 @@ class AlteredTableExportTest {
       fixture.runCommand("export --output " + manifestFile).requireSuccess();
       fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
-      if (featureLevel == 2) {
-        assertVersionThreeIsRefused(fixture, manifestFile);
-      }
+
       fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
 
       assertThat(executeSql(fixture, "SELECT * FROM freight.daily"))
           .hasSize(1)
           .isEqualTo(expectedRows);
-      if (featureLevel == 2) {
-        executeSql(fixture, "ALTER TABLE freight.daily DROP PARTITION old");
-        executeSql(fixture, "RECOVER PARTITION fix FROM freight.daily");
-      } else {
-        executeSql(
-            fixture,
-            "ALTER TABLE freight.daily REPLACE PARTITION (old) WITH TEMPORARY PARTITION (fix)");
-      }
+
+      executeSql(
+          fixture,
+          "ALTER TABLE freight.daily REPLACE PARTITION (old) WITH TEMPORARY PARTITION (fix)");
       assertThat(executeSql(fixture, "SELECT day FROM freight.daily"))
           .containsExactly(Map.of("day", "2"));
-    }
-  }
-
-  private static void assertVersionThreeIsRefused(CutOverFixture fixture, Path manifestFile)
-      throws IOException {
-    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
-    editor.getLine("header", 0).put("format_version", 3);
-    Path editedFile = editor.writeFile(fixture.resolveFile("version-3.jsonl"));
-    for (String command : List.of("adopt preload", "adopt run")) {
-      CutOverFixture.assertRefused(
-          fixture.runCommand(command + " --manifest " + editedFile), "needs feature level 3");
     }
   }
 

@@ -75,22 +75,8 @@ class LaggingSurvivorTest {
 
   @Test
   void refusesAVoterThatEndsBeforeABackup() throws IOException {
-    assertVoterBehindBackupIsRefused(3);
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "OPERATOR-27: a manifest below version 3 has no journal index to compare",
-      withExceptions = AssertionError.class)
-  void refusesAVoterThatEndsBeforeABackupOfVersionTwo() throws IOException {
-    assertVoterBehindBackupIsRefused(2);
-  }
-
-  private static void assertVoterBehindBackupIsRefused(int featureLevel) throws IOException {
-    TestCluster.Builder builder =
-        TestCluster.builder()
-            .setNodeCount(1)
-            .putCoordinatorSetting("bootstrap_feature_level", String.valueOf(featureLevel));
+    TestCluster.Builder builder = TestCluster.builder().setNodeCount(1);
     try (CutOverFixture fixture = new CutOverFixture(builder)) {
       fixture.adoptTier();
       List<Member> voters = fixture.cluster.getCoordinators();

@@ -5,19 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.adoption.manifest.ManifestReader;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.transaction.JournaledRowsCodec;
+import io.yardmaster.master.Master;
+import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -34,11 +41,14 @@ import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
+import io.yardmaster.rpc.StorageClient;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -62,6 +72,14 @@ class StoredFormatTest {
           System.getProperty("yardmaster.root"),
           "coordinator/adoption/src/test/resources/stored-formats");
 
+  /** A fixture has no node data. */
+  private static final StorageClient UNREACHABLE_NODES =
+      Reflection.newProxy(
+          StorageClient.class,
+          (_, _, _) ->
+              CompletableFuture.failedFuture(
+                  new RpcException(RpcException.Reason.UNREACHABLE, "The fixture has no nodes")));
+
   static List<Path> listFixtures() throws IOException {
     try (var paths = Files.list(FIXTURES_DIRECTORY)) {
       return paths.filter(Files::isDirectory).sorted().toList();
@@ -70,7 +88,8 @@ class StoredFormatTest {
 
   @ParameterizedTest
   @MethodSource("listFixtures")
-  void restoresSnapshotAndLogTail(Path fixture, @TempDir Path directory) throws Exception {
+  void restoresSnapshotAndLogTailAndRaisesFeatureLevel(Path fixture, @TempDir Path directory)
+      throws Exception {
     extractArchive(fixture.resolve("data.zip"), directory);
     Settings settings =
         Settings.DEFAULTS
@@ -85,13 +104,15 @@ class StoredFormatTest {
     try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
       MetadataStateMachine stateMachine = new MetadataStateMachine(store);
       try (RaftJournal<AppliedEntry> journal =
-          RaftJournal.start(
-              settings,
-              stateMachine,
-              transport,
-              transport,
-              new SimpleMeterRegistry(),
-              Throwable::printStackTrace)) {
+              RaftJournal.start(
+                  settings,
+                  stateMachine,
+                  transport,
+                  transport,
+                  new SimpleMeterRegistry(),
+                  Throwable::printStackTrace);
+          ThreadEventLoop loop = new ThreadEventLoop("master")) {
+        // The master would wait a minute for the nodes to confirm the journal.
         journal.addListener(
             new LeadershipListener() {
               @Override
@@ -99,7 +120,27 @@ class StoredFormatTest {
                 journal.findPendingConfirmation().ifPresent(PendingConfirmation::confirmJournal);
               }
             });
-        Futures.await(journal.awaitReadBarrier());
+        ClusterContext cluster =
+            Master.start(
+                new MasterEnvironment(
+                    settings,
+                    loop,
+                    loop,
+                    new SecureRandom(),
+                    stateMachine,
+                    journal,
+                    UNREACHABLE_NODES,
+                    transport,
+                    transport,
+                    new SimpleMeterRegistry()),
+                () -> true);
+        // Only a master that serves can open a block of txn_ids.
+        Polling.requireWithin(
+            Duration.ofMinutes(2),
+            "a txn_id",
+            () -> cluster.master().allocateTxnId().handle((_, failure) -> failure == null).join());
+        assertThat(Futures.await(cluster.metadata().awaitReadBarrier()).featureLevel())
+            .isGreaterThanOrEqualTo(MinimumFeatureLevel.LEVEL);
       }
 
       MetadataImage image = stateMachine.getImage();

@@ -9,7 +9,6 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Status;
@@ -142,10 +141,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             .setReachesDeadNodes(!reachedDeadNodeIds.isEmpty())
             .setMissesLiveNodes(!getUnreachableNodes().isEmpty())
             .setReachesMajorities(reachability.reachesMajorities())
-            .setServing(isServing.getAsBoolean() && !isIsolatedFromNodes());
-    if (metadata.getImage().supports(Feature.COORDINATOR_ALERTS)) {
-      request.setAlert(describeAlerts());
-    }
+            .setServing(
+                isServing.getAsBoolean()
+                    && !isIsolatedFromNodes()
+                    && MinimumFeatureLevel.isReached(metadata.getImage()));
+    request.setAlert(describeAlerts());
     digester.pollDigest().ifPresent(request::setDigest);
     channel
         .call(MasterMethods.HEARTBEAT, request.build(), TIMEOUT, TIMEOUT)

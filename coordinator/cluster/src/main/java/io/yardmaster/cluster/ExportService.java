@@ -78,7 +78,7 @@ public final class ExportService {
     CompletableFuture<MetadataImage> image =
         request.getAllowStale()
             ? CompletableFuture.completedFuture(metadata.getImage())
-            : metadata.awaitReadBarrier();
+            : metadata.awaitCatchUp();
     return image.thenApplyAsync(this::pinImage, executor);
   }
 

@@ -27,7 +27,7 @@ public record LocalMetadataView(
   }
 
   @Override
-  public CompletableFuture<MetadataImage> awaitReadBarrier() {
+  public CompletableFuture<MetadataImage> awaitCatchUp() {
     return journal.awaitReadBarrier().thenApply(_ -> getImage());
   }
 

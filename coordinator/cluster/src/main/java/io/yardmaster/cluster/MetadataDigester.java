@@ -2,7 +2,6 @@ package io.yardmaster.cluster;
 
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.MetadataDigest;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
@@ -34,7 +33,7 @@ public final class MetadataDigester {
   /** Starts hashing the sampled image if it is new, and returns the latest finished digest. */
   Optional<MetadataDigest> pollDigest() {
     MetadataImage image = stateMachine.getSampledImage();
-    if (image.journalIndex() > submittedIndex && image.supports(Feature.METADATA_DIGEST)) {
+    if (image.journalIndex() > submittedIndex && MinimumFeatureLevel.isReached(image)) {
       submittedIndex = image.journalIndex();
       backgroundExecutor.execute(() -> digest = computeDigest(image));
     }

@@ -19,8 +19,16 @@ public interface MetadataView {
   /** Returns the latest local image, which may lag behind the master's. */
   MetadataImage getImage();
 
-  /** Returns an image that has every change acknowledged before this call (S8). */
-  CompletableFuture<MetadataImage> awaitReadBarrier();
+  /**
+   * Returns an image that has every change acknowledged before this call (S8). Fails with {@code
+   * UNAVAILABLE} below the {@link MinimumFeatureLevel}.
+   */
+  default CompletableFuture<MetadataImage> awaitReadBarrier() {
+    return awaitCatchUp().thenApply(MinimumFeatureLevel::requireReached);
+  }
+
+  /** Like {@link #awaitReadBarrier}, at any feature level: for what an upgrade itself needs. */
+  CompletableFuture<MetadataImage> awaitCatchUp();
 
   /**
    * Returns the first local image that satisfies {@code condition}, or fails with {@code TIMEOUT}.

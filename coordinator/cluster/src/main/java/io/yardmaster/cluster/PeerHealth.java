@@ -59,7 +59,7 @@ public final class PeerHealth {
     return switch (health.getJournalStatus().state()) {
       case LEADER, FOLLOWER, OBSERVER -> CompletableFuture.completedFuture(probe);
       // An election must not fail the probe: every forwarded load would then be written twice.
-      case NO_LEADER -> metadata.awaitReadBarrier().thenApply(_ -> probe);
+      case NO_LEADER -> metadata.awaitCatchUp().thenApply(_ -> probe);
       case RECOVERING, FAILED ->
           CompletableFuture.failedFuture(
               new YardmasterException(ErrorCode.UNAVAILABLE, "This coordinator has no master"));

@@ -79,7 +79,10 @@ public final class RemoteMasterClient implements MasterClient {
 
   @Override
   public CompletableFuture<Long> allocateTxnId() {
-    return txnIdAllocator.allocateTxnId();
+    // An older coordinator can forward a load, which passes no read barrier here.
+    return MinimumFeatureLevel.findRejection(metadata.getImage())
+        .<CompletableFuture<Long>>map(CompletableFuture::failedFuture)
+        .orElseGet(txnIdAllocator::allocateTxnId);
   }
 
   @Override
@@ -148,7 +151,7 @@ public final class RemoteMasterClient implements MasterClient {
                   .formatted(ownAddress)));
     }
     return metadata
-        .awaitReadBarrier()
+        .awaitCatchUp()
         .thenCompose(
             image ->
                 channel.call(

@@ -28,7 +28,6 @@ import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.LoadKeys;
@@ -132,12 +131,10 @@ public final class Load implements AutoCloseable {
     deletedKeys = newKeyRule.map(rule -> new DeletedKeys(rule, lookup.memory()));
     rowSizeTracker = new RowSizeTracker(lookup.memory());
     keyHashes =
-        context.getImage().supports(Feature.DISJOINT_KEYS)
-            ? KeyHashCollector.find(
-                request.table(),
-                converter.getSchema(),
-                newKeyRule.isPresent() && request.commitOptions().twoPhase())
-            : Optional.empty();
+        KeyHashCollector.find(
+            request.table(),
+            converter.getSchema(),
+            newKeyRule.isPresent() && request.commitOptions().twoPhase());
     ownCommitOptions =
         request
             .commitOptions()

@@ -55,13 +55,17 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   private final Map<String, PeerServer.Handler<?, ?>> handlers = new HashMap<>();
 
   FakeCluster(int coordinatorCount, int nodeCount) {
+    this(coordinatorCount, nodeCount, Settings.DEFAULTS);
+  }
+
+  FakeCluster(int coordinatorCount, int nodeCount, Settings baseSettings) {
     nodes = Stream.generate(() -> new FakeNode(loop)).limit(nodeCount).toList();
     master = new FakeMaster(loop, nodes);
 
     for (int index = 0; index < coordinatorCount; index++) {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
-      Settings settings = Settings.DEFAULTS.with(CoordinatorSettings.RPC_ADDRESS, address);
+      Settings settings = baseSettings.with(CoordinatorSettings.RPC_ADDRESS, address);
       Endpoint endpoint = new Endpoint(address);
       ClusterContext context =
           new ClusterContext(

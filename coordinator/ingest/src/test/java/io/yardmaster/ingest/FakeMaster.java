@@ -271,7 +271,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   }
 
   @Override
-  public CompletableFuture<MetadataImage> awaitReadBarrier() {
+  public CompletableFuture<MetadataImage> awaitCatchUp() {
     return CompletableFuture.completedFuture(getImage());
   }
 

@@ -74,7 +74,6 @@ class LoadServiceTest {
     return single.master.acceptedCommits.stream().map(Commit::getLabelsCount).toList();
   }
 
-  /** The fake cluster has feature level 1, at which a peer reports no phases. */
   @Test
   void attributesAllOfALoadsTimeToPhases() {
     List<Map<LoadPhase, Long>> phaseMillis = new ArrayList<>();
@@ -90,9 +89,7 @@ class LoadServiceTest {
     }
 
     assertThat(phaseMillis)
-        .containsOnly(
-            Map.of(LoadPhase.WRITE, 1L, LoadPhase.COMMIT, 2L, LoadPhase.PUBLISH, 3L),
-            Map.of(LoadPhase.FORWARD, 6L));
+        .containsOnly(Map.of(LoadPhase.WRITE, 1L, LoadPhase.COMMIT, 2L, LoadPhase.PUBLISH, 3L));
   }
 
   @Test

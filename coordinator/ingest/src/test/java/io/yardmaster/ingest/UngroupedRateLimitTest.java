@@ -3,6 +3,7 @@ package io.yardmaster.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs loads that need versions of their own against the compaction model, in virtual time. */
 class UngroupedRateLimitTest {
-  private final FakeCluster cluster = new FakeCluster(3, 3);
+  private final FakeCluster cluster =
+      new FakeCluster(3, 3, Settings.DEFAULTS.with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0"));
   private final Table table = cluster.master.createTable(2, 1, cluster.random);
   private final List<String> refusals = new ArrayList<>();
   private int loadCount;

@@ -40,7 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The master's components during one term. It serves from the image at once, before any report. */
-final class ActiveMaster {
+final class ActiveMaster implements MemberService {
   private static final int MAX_LISTED_ALERTS = 20;
 
   private final MasterContext masterContext;
@@ -137,7 +137,8 @@ final class ActiveMaster {
         state -> reply.complete(TransactionStatus.newBuilder().setState(state).build()));
   }
 
-  void recordHeartbeat(CoordinatorStatus status, CompletableFuture<ClusterStatus> reply) {
+  @Override
+  public void recordHeartbeat(CoordinatorStatus status, CompletableFuture<ClusterStatus> reply) {
     coordinators.recordHeartbeat(status);
     reply.complete(
         ClusterStatus.newBuilder()
@@ -157,7 +158,8 @@ final class ActiveMaster {
     repairs.pinReplicas(request, () -> reply.complete(ReplicaPins.getDefaultInstance()));
   }
 
-  void executeAdminRequest(AdminRequest request, CompletableFuture<AdminReply> reply) {
+  @Override
+  public void executeAdminRequest(AdminRequest request, CompletableFuture<AdminReply> reply) {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
@@ -175,16 +177,7 @@ final class ActiveMaster {
         repairs.checkTable(request.getRepairTableId());
         onSuccess.run();
       }
-      default ->
-          coordinators
-              .changeMembership(request)
-              .whenComplete(
-                  (_, failure) ->
-                      masterContext.execute(
-                          failure == null
-                              ? onSuccess
-                              : () ->
-                                  reply.completeExceptionally(YardmasterException.from(failure))));
+      default -> coordinators.changeMembership(request, reply);
     }
   }
 

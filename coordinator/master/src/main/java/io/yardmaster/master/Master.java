@@ -12,6 +12,7 @@ import io.yardmaster.cluster.LocalMetadataView;
 import io.yardmaster.cluster.MasterChannel;
 import io.yardmaster.cluster.MasterMethods;
 import io.yardmaster.cluster.MetadataDigester;
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
 import io.yardmaster.cluster.StallDetectingStorageClient;
@@ -26,8 +27,6 @@ import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.context.MasterSettings;
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.ExportedLabels;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +56,8 @@ public final class Master implements LeadershipListener {
   private static final Logger logger = LoggerFactory.getLogger(Master.class);
   private static final Duration RESTART_DELAY = Duration.ofMillis(100);
 
-  private interface Handler<Q, R> {
-    void handleRequest(ActiveMaster master, Q request, CompletableFuture<R> reply);
+  private interface Handler<S, Q, R> {
+    void handleRequest(S service, Q request, CompletableFuture<R> reply);
   }
 
   private final MasterEnvironment environment;
@@ -66,6 +66,7 @@ public final class Master implements LeadershipListener {
   private long nextCallId;
   private @Nullable MasterContext masterContext;
   private volatile @Nullable ActiveMaster activeMaster;
+  private @Nullable MemberService memberService;
 
   @VisibleForTesting
   Master(MasterEnvironment environment) {
@@ -74,14 +75,18 @@ public final class Master implements LeadershipListener {
 
   /** Starts both the master and the client side of one coordinator. Closing the loop stops them. */
   public static ClusterContext start(MasterEnvironment environment, BooleanSupplier isServing) {
-    checkBootstrapSettings(environment.settings());
+
     Master master = new Master(environment);
     master.register(MasterMethods.PROPOSE, ActiveMaster::propose);
     master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
-    master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
+    master.register(
+        MasterMethods.HEARTBEAT, () -> master.memberService, MemberService::recordHeartbeat);
     master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
     master.register(MasterMethods.PIN_REPLICAS, ActiveMaster::pinReplicas);
-    master.register(MasterMethods.EXECUTE_ADMIN_REQUEST, ActiveMaster::executeAdminRequest);
+    master.register(
+        MasterMethods.EXECUTE_ADMIN_REQUEST,
+        () -> master.memberService,
+        MemberService::executeAdminRequest);
     environment.peerServer().registerReportHandler(master::acceptReport);
 
     Settings settings = environment.settings();
@@ -125,17 +130,6 @@ public final class Master implements LeadershipListener {
     return cluster;
   }
 
-  private static void checkBootstrapSettings(Settings settings) {
-    int level = settings.get(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
-    if (settings.get(MasterSettings.BOOTSTRAP_FOR_ADOPTION)
-        && level < Feature.AWAITED_ADOPTION.getLevel()) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_SETTING,
-          "bootstrap_for_adoption needs bootstrap_feature_level=%d, but it is %d"
-              .formatted(Feature.AWAITED_ADOPTION.getLevel(), level));
-    }
-  }
-
   @Override
   public void onLeaderStart(long raftTerm) {
     environment.loop().execute(() -> beginTerm(raftTerm));
@@ -177,7 +171,9 @@ public final class Master implements LeadershipListener {
     }
     confirmation.ifPresent(PendingConfirmation::confirmJournal);
     // The term is replaced because it takes the calls that read the epochs for first heartbeats.
-    beginForcedEpoch(replaceContext(raftTerm), nodeEpoch);
+    beginEpoch(
+        replaceContext(raftTerm),
+        BeginEpoch.newBuilder().setForcedRecovery(true).setHighestNodeEpoch(nodeEpoch));
   }
 
   private void confirmAndBeginEpoch(
@@ -206,26 +202,17 @@ public final class Master implements LeadershipListener {
     return newContext;
   }
 
-  private void beginForcedEpoch(MasterContext newContext, long highestNodeEpoch) {
-    boolean canSkipIds = newContext.getImage().supports(Feature.JOURNAL_IDENTITY);
-    if (!canSkipIds && highestNodeEpoch > newContext.getImage().epoch()) {
-      int level = Feature.JOURNAL_IDENTITY.getLevel();
-      newContext.raiseAlert(
-          "forced recovery",
-          _ -> true,
-          "The forced recovery has lost the entries of epoch=%d. The feature level is raised to %d, so that their ids are not issued again"
-              .formatted(highestNodeEpoch, level));
-      newContext.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> {});
-      canSkipIds = true;
+  private void beginEpoch(MasterContext newContext, BeginEpoch.Builder record) {
+    if (MinimumFeatureLevel.isReached(newContext.getImage())) {
+      proposeEpoch(newContext, record);
+      return;
     }
-    BeginEpoch.Builder record = BeginEpoch.newBuilder();
-    if (canSkipIds) {
-      record.setForcedRecovery(true).setHighestNodeEpoch(highestNodeEpoch);
-    }
-    beginEpoch(newContext, record);
+    UpgradingMaster upgrade = new UpgradingMaster(newContext);
+    memberService = upgrade;
+    upgrade.raiseFeatureLevel(() -> proposeEpoch(newContext, record));
   }
 
-  private void beginEpoch(MasterContext newContext, BeginEpoch.Builder record) {
+  private void proposeEpoch(MasterContext newContext, BeginEpoch.Builder record) {
     record
         .setMasterAddress(newContext.getSetting(CoordinatorSettings.RPC_ADDRESS))
         .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
@@ -235,9 +222,10 @@ public final class Master implements LeadershipListener {
         _ -> {
           logger.info("This coordinator is the master in epoch={}", newContext.getImage().epoch());
           activeMaster = new ActiveMaster(newContext);
+          memberService = activeMaster;
         });
     int bootstrapLevel = newContext.getSetting(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
-    if (isNewCluster && bootstrapLevel > FeatureLevel.LOWEST) {
+    if (isNewCluster) {
       // It shares the entry of BeginEpoch, so no failover can separate them.
       newContext.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(bootstrapLevel), _ -> {});
     }
@@ -265,27 +253,34 @@ public final class Master implements LeadershipListener {
     }
     masterContext = null;
     activeMaster = null;
+    memberService = null;
     List<CompletableFuture<?>> replies = List.copyOf(pendingReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void register(
-      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+      RpcMethod<Q, R> method, Handler<ActiveMaster, Q, R> handler) {
+    register(method, () -> activeMaster, handler);
+  }
+
+  private <S, Q extends MessageLite, R extends MessageLite> void register(
+      RpcMethod<Q, R> method, Supplier<@Nullable S> service, Handler<S, Q, R> handler) {
     environment
         .peerServer()
         .register(
             method,
             request -> {
               CompletableFuture<R> reply = new CompletableFuture<>();
-              environment.loop().execute(() -> dispatchRequest(handler, request, reply));
+              environment
+                  .loop()
+                  .execute(() -> dispatchRequest(service.get(), handler, request, reply));
               return reply;
             });
   }
 
-  private <Q, R> void dispatchRequest(
-      Handler<Q, R> handler, Q request, CompletableFuture<R> callerReply) {
-    ActiveMaster master = activeMaster;
-    if (master == null) {
+  private <S, Q, R> void dispatchRequest(
+      @Nullable S service, Handler<S, Q, R> handler, Q request, CompletableFuture<R> callerReply) {
+    if (service == null) {
       refuseAsNotMaster(callerReply);
       return;
     }
@@ -303,7 +298,7 @@ public final class Master implements LeadershipListener {
           }
         });
     try {
-      handler.handleRequest(master, request, reply);
+      handler.handleRequest(service, request, reply);
     } catch (YardmasterException refusal) {
       reply.completeExceptionally(refusal);
     } catch (RuntimeException defect) {
@@ -322,7 +317,7 @@ public final class Master implements LeadershipListener {
     return Status.OK;
   }
 
-  private static void refuseAsNotMaster(CompletableFuture<?> reply) {
+  static void refuseAsNotMaster(CompletableFuture<?> reply) {
     reply.completeExceptionally(
         new YardmasterException(ErrorCode.NOT_MASTER, "This coordinator is not the master"));
   }

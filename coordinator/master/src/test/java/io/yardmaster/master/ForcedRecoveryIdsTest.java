@@ -26,18 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForcedRecoveryIdsTest {
   private static final long CLUSTER_ID = 7;
   private static final long FORCED_TERM = Epochs.FORCED_RECOVERY_STEP;
 
-  @Test
-  void skipsForgottenIdsAndKeepsTheirReplicasAndRowsets() {
-    assertForgottenIdsAreSkipped(3);
-  }
-
-  private static void assertForgottenIdsAreSkipped(int featureLevel) {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void skipsForgottenIdsAndKeepsTheirReplicasAndRowsets(int featureLevel) {
     TransactionStore transactionStore = forceRecovery(featureLevel, /* nodeEpoch= */ 1);
 
     MetadataImage image = transactionStore.image();
@@ -51,14 +47,6 @@ class ForcedRecoveryIdsTest {
         .isFalse();
     assertThat(transactionStore.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(1).build()))
         .isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "OPERATOR-2: below level 3, an outdated disk of the same epoch issues ids twice",
-      withExceptions = AssertionError.class)
-  void skipsForgottenIdsAtLevelTwo() {
-    assertForgottenIdsAreSkipped(2);
   }
 
   @Test
@@ -76,16 +64,6 @@ class ForcedRecoveryIdsTest {
     long fenceEpoch = Epochs.getNextFenceEpoch(1);
 
     assertThat(forceRecovery(3, fenceEpoch).image().epoch()).isLessThan(fenceEpoch);
-  }
-
-  @Test
-  void raisesFeatureLevelOnlyIfNodeHasForgottenEpoch() {
-    assertThat(forceRecovery(2, /* nodeEpoch= */ 1).image().featureLevel()).isEqualTo(2);
-
-    MetadataImage outdated = forceRecovery(2, /* nodeEpoch= */ 2).image();
-
-    assertThat(outdated.featureLevel()).isEqualTo(3);
-    assertThat(outdated.nextId()).isGreaterThan(1L << 32);
   }
 
   @ParameterizedTest

@@ -5,26 +5,12 @@ package io.yardmaster.metadata;
  * the sender and replay use it only if {@link MetadataImage#supports} allows it (S14).
  */
 public enum Feature {
-  /** Forwarding a partial update whose new keys the receiver must complete or refuse. */
-  NEW_KEY_LOOKUP(2),
-
-  /** The reply to a forwarded load has the time of each phase. */
-  LOAD_PHASE_TIMES(2),
-
-  /** A streaming load tells the master which replicas have its rows. */
-  WRITTEN_REPLICA_PINS(2),
-
-  /** A forwarded load says whether more loads of its table are arriving. */
-  CONCURRENT_ARRIVALS(2),
 
   /** The bound of the stored sums of each partition, which replay keeps and checks. */
   SUM_BOUNDS(2),
 
   /** Deletions conflict with the partial updates that need their keys to exist. */
   KEY_DELETION_CONFLICTS(2),
-
-  /** A hold of a table's commits can name the only load that may commit. */
-  EXCLUSIVE_COMMIT_HOLDS(2),
 
   /** Pre-commits with their rows in the journal, and the forwards and commits of those rows. */
   JOURNALED_PRECOMMITS(2),
@@ -57,14 +43,8 @@ public enum Feature {
   /** Temporary partitions, the commands that install and drop them, and load fences. */
   PARTITION_REPLACEMENT(2),
 
-  /** A column whose default is the load's time, and a constant in the rows that predate it. */
-  ADDED_TIME_DEFAULT(2),
-
   /** Dynamic partitions on an integer column. */
   INTEGER_DYNAMIC_PARTITIONS(2),
-
-  /** The calls for a peer's failed loads, query profiles and traffic counters. */
-  DIAGNOSTICS(2),
 
   /** The command {@code PurgeRecycleBin}. */
   PURGE_RECYCLE_BIN(2),
@@ -81,21 +61,6 @@ public enum Feature {
   /** The record {@code PartitionSizes}, and each partition's update time. */
   PARTITION_STATISTICS(2),
 
-  /** The calls with which coordinators subscribe to, push and fetch changed rows. */
-  DELTA_EXCHANGE(2),
-
-  /** The calls that copy entries of the result cache from peers. */
-  RESULT_CACHE_COPIES(2),
-
-  /** The call for the sample of recent queries that a starting coordinator replays. */
-  QUERY_SAMPLES(2),
-
-  /** A coordinator's own alert in its heartbeats. */
-  COORDINATOR_ALERTS(2),
-
-  /** A view with syntax or functions that release 0.1.0 lacks. Replay does not check it. */
-  EXTENDED_VIEW_SYNTAX(2),
-
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2),
 
@@ -103,8 +68,6 @@ public enum Feature {
   AWAITED_ADOPTION(3),
   /** Manifests of version 3, and imported labels that say whether DDL has removed their rows. */
   MANIFEST_VERSION_3(3),
-  /** A new user has an id, to which its sessions and incidents belong. */
-  ACCOUNT_IDS(3),
 
   /** A staged pre-commit has a published copy of its writes; see {@link PrecommitRedoLogs}. */
   PRECOMMIT_REDO_LOGS(3),

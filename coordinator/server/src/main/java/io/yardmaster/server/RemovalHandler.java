@@ -62,7 +62,7 @@ final class RemovalHandler {
   private void reopenUnlessRemoved(long drainNumber, MetadataView metadata) {
     while (!Uninterruptibles.awaitUninterruptibly(removal, REOPEN_DELAY)) {
       // Only a member of the journal passes a read barrier.
-      if (metadata.awaitReadBarrier().handle((_, failure) -> failure == null).join()) {
+      if (metadata.awaitCatchUp().handle((_, failure) -> failure == null).join()) {
         reopenUnlessDrainedAgain(drainNumber);
         return;
       }

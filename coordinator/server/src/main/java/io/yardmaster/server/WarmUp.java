@@ -2,6 +2,7 @@ package io.yardmaster.server;
 
 import com.google.common.reflect.ClassPath;
 import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.master.MasterWarmUp;
 import io.yardmaster.metadata.MetadataImage;
@@ -61,8 +62,8 @@ final class WarmUp {
     return catchUp(metadata)
         .thenCompose(
             image ->
-                // A cluster without tables has no traffic to delay.
-                image.catalog().tables().isEmpty()
+                // Such a cluster has no traffic to delay.
+                image.catalog().tables().isEmpty() || !MinimumFeatureLevel.isReached(image)
                     ? CompletableFuture.completedFuture(image)
                     : CompletableFuture.allOf(
                             plannerWarmUp,
@@ -82,9 +83,7 @@ final class WarmUp {
   }
 
   private static CompletableFuture<MetadataImage> catchUp(MetadataView metadata) {
-    return metadata
-        .awaitReadBarrier()
-        .exceptionallyComposeAsync(_ -> catchUp(metadata), RETRY_DELAY);
+    return metadata.awaitCatchUp().exceptionallyComposeAsync(_ -> catchUp(metadata), RETRY_DELAY);
   }
 
   /** Reflection links a class. Initializing it could deadlock with another thread's initializer. */

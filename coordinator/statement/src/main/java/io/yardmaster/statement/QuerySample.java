@@ -3,7 +3,6 @@ package io.yardmaster.statement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.statement.proto.ListSampledQueriesReply;
@@ -65,9 +64,7 @@ final class QuerySample {
   /** Returns the samples of the peers that answer in time. The future never fails. */
   CompletableFuture<Queue<SampledQuery>> fetchPeerQueries() {
     Queue<SampledQuery> fetched = new ConcurrentLinkedQueue<>();
-    if (!cluster.metadata().getImage().supports(Feature.QUERY_SAMPLES)) {
-      return completedFuture(fetched);
-    }
+
     return CompletableFuture.allOf(
             cluster.listLivePeerAddresses().stream()
                 .map(

@@ -1,7 +1,6 @@
 package io.yardmaster.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
@@ -16,27 +15,17 @@ class TableStatisticsTest {
   private static final int RELOAD_COUNT = 40;
 
   @Test
-  void reportsStoredRowsSizeAndUpdateTimeOnceTheFeatureLevelIsRaised() {
+  void reportsStoredRowsSizeAndUpdateTime() {
     try (TestCluster cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
             .setNodeCount(1)
-            .putCoordinatorSetting("bootstrap_feature_level", "1")
             .putNodeSetting("report_interval", "1s")
             .start()) {
       CoordinatorClient client = cluster.getClient(0);
       client.executeSql("CREATE DATABASE freight");
       client.executeSql(
           "CREATE TABLE freight.hubs (id INT, weight INT) UNIQUE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2 PROPERTIES ('replication_num' = '1')");
-      reloadTable(client);
-      assertThat(selectStatistic(client, "COUNT(update_time)")).isZero();
-
-      assertThatThrownBy(() -> client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 99"))
-          .hasStackTraceContaining("supports up to");
-      client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 2");
-      client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 2");
-      assertThatThrownBy(() -> client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 1"))
-          .hasStackTraceContaining("cannot be lowered");
       IntStream.range(0, RELOAD_COUNT).forEach(_ -> reloadTable(client));
 
       Polling.requireWithin(

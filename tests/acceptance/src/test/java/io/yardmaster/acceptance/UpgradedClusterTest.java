@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A cluster that starts at feature level 1, and loads with Doris's default strictness. */
+/** A cluster that starts at feature level 3, and loads with Doris's default strictness. */
 class UpgradedClusterTest {
   private static TestCluster cluster;
   private static CoordinatorClient client;
@@ -22,7 +21,7 @@ class UpgradedClusterTest {
         TestCluster.builder()
             .setCoordinatorCount(1)
             .setNodeCount(1)
-            .putCoordinatorSetting("bootstrap_feature_level", "1")
+            .putCoordinatorSetting("bootstrap_feature_level", "3")
             .putCoordinatorSetting("load_strict_mode", "false")
             .start();
     client = cluster.getClient(0);
@@ -35,25 +34,14 @@ class UpgradedClusterTest {
   }
 
   @Test
-  void refusesNewStatementsUntilTheFeatureLevelIsRaised() {
-    client.executeSql(
-        "CREATE TABLE freight.daily (day INT NOT NULL) PARTITION BY RANGE (day) (PARTITION old VALUES LESS THAN (10)) PROPERTIES ('replication_num' = '1')");
-    List<String> statements =
-        List.of(
-            "INSERT OVERWRITE TABLE freight.daily VALUES (1)",
-            "ALTER TABLE freight.daily ADD TEMPORARY PARTITION fix VALUES LESS THAN (10)",
-            "ALTER TABLE freight.daily REPLACE PARTITION (old) WITH TEMPORARY PARTITION (fix)",
-            "ALTER TABLE freight.daily DROP TEMPORARY PARTITION IF EXISTS fix",
-            "ALTER TABLE freight.daily ADD COLUMN loaded DATETIME DEFAULT CURRENT_TIMESTAMP",
-            "ALTER TABLE freight.daily SET ('dynamic_partition.time_unit' = 'DAY', 'dynamic_partition.end' = '1', 'dynamic_partition.prefix' = 'p')");
-
-    for (String sql : statements) {
-      assertThatThrownBy(() -> client.executeSql(sql), "%s", sql)
-          .hasStackTraceContaining("needs feature level 2");
-    }
-
-    client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 2");
-    statements.forEach(client::executeSql);
+  void raisesTheFeatureLevelOnlyWithinTheSupportedRange() {
+    assertThatThrownBy(() -> client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 99"))
+        .hasStackTraceContaining("supports up to");
+    client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 4");
+    client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 4");
+    assertThatThrownBy(() -> client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 3"))
+        .hasStackTraceContaining("cannot be lowered");
+    assertThat(client.executeSql("SHOW FRONTENDS").getFirst()).containsEntry("FeatureLevel", "4");
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.yardmaster.simulator;
 
 import com.google.common.collect.Multiset;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.simulator.cluster.ClusterInspector;
 import io.yardmaster.simulator.cluster.DeltaDefect;
 import io.yardmaster.simulator.cluster.FaultInjector;
@@ -15,6 +15,7 @@ import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.Violation;
 import io.yardmaster.simulator.workload.DashboardWorkload;
+import io.yardmaster.simulator.workload.EmptyTierAdoption;
 import io.yardmaster.simulator.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -84,6 +85,9 @@ public final class Simulation {
   }
 
   private void runRounds() {
+    if (scheduler.drawBoolean(0.4)) {
+      new EmptyTierAdoption(scheduler, cluster).adoptTier();
+    }
     runRequests(workload::addNodesAndDatabase);
     scheduler.runFor(POLL_INTERVAL);
     for (int i = 0; i < scenario.deadNodeCount(); i++) {
@@ -116,6 +120,9 @@ public final class Simulation {
         && scheduler.drawBoolean(0.7)) {
       scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::raiseFeatureLevel);
     }
+    while (!cluster.getCommittedImage().isCutOverFinal() && scheduler.drawBoolean(0.6)) {
+      scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::finalizeCutOver);
+    }
     scheduler.runFor(scheduler.drawDuration(4_000, 20_000));
 
     scheduler.traceEvent("faults stop");
@@ -136,13 +143,13 @@ public final class Simulation {
   }
 
   /**
-   * With backups, a pre-commit must regain its copy of each disk. Below their feature level, it can
+   * With redo logs, a pre-commit must regain its copy of each disk. Before a final cut-over, it can
    * lose every copy, which must be reported.
    */
   private void replaceDisksUnderPrecommits() {
     List<NodeHost> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, scheduler.getRandom());
-    boolean hasBackups = cluster.getCommittedImage().supports(Feature.PRECOMMIT_REDO_LOGS);
+    boolean hasRedoLogs = PrecommitRedoLogs.areEnabled(cluster.getCommittedImage());
     runRequests(workload::precommitLoads);
     for (NodeHost node : nodes) {
       scheduler.traceEvent("replacing the disk of", node);
@@ -153,7 +160,7 @@ public final class Simulation {
       node.startIfDead();
       runUntilResolved(
           () -> inspector.findUnderReplicatedTablet().or(inspector::findUnreportedPrecommit));
-      if (hasBackups) {
+      if (hasRedoLogs) {
         runUntilResolved(inspector::findUnderReplicatedPrecommit);
         scheduler.incrementCounter("disk replaced under backed-up pre-commits");
       }
@@ -163,7 +170,7 @@ public final class Simulation {
     runRequests(
         () ->
             workload.finishPrecommits(
-                txnId -> !hasBackups && inspector.countStagedCopies(txnId) == 0));
+                txnId -> !hasRedoLogs && inspector.countStagedCopies(txnId) == 0));
     runUntilResolved(inspector::findUnconvergedState);
     runRequests(workload::probeTables);
   }

@@ -12,8 +12,6 @@ import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.PhaseTimes;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.metadata.MetadataImage;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Objects;
@@ -34,9 +32,7 @@ final class ForwardedLoads {
         .setLabel(load.label())
         .setNewKeyTime(Objects.toString(load.newKeyTime(), ""))
         .setTimeoutMillis(context.getRemainingTime(load.deadlineNanos()).toMillis())
-        .setHasConcurrentArrivals(
-            load.hasConcurrentArrivals()
-                && context.getImage().supports(Feature.CONCURRENT_ARRIVALS))
+        .setHasConcurrentArrivals(load.hasConcurrentArrivals())
         .setJournalIndex(context.getImage().journalIndex())
         .build();
   }
@@ -60,13 +56,13 @@ final class ForwardedLoads {
         load.getHasConcurrentArrivals());
   }
 
-  static ForwardReply encodeResult(LoadResult result, MetadataImage image) {
-    PhaseTimes times = image.supports(Feature.LOAD_PHASE_TIMES) ? result.times() : PhaseTimes.NONE;
+  static ForwardReply encodeResult(LoadResult result) {
+
     return ForwardReply.newBuilder()
         .setTxnId(result.txnId())
         .setState(result.state())
         .setDuplicate(result.duplicate())
-        .addAllPhaseNanos(times.nanos().asList())
+        .addAllPhaseNanos(result.times().nanos().asList())
         .build();
   }
 

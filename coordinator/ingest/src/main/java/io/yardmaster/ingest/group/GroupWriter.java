@@ -15,7 +15,6 @@ import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +128,6 @@ final class GroupWriter {
   /** Without its own partitions, a load would count as removed with those of another load. */
   private LoadLabel describeLabel(BufferedLoad load) {
     return load.getPartitionIds().size() < group.getPartitionIds().size()
-            && context.getImage().supports(Feature.LABEL_PARTITIONS)
         ? load.label().toBuilder().addAllPartitionIds(new TreeSet<>(load.getPartitionIds())).build()
         : load.label();
   }

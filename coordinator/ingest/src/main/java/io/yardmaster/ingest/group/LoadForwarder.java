@@ -11,7 +11,6 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
@@ -50,9 +49,7 @@ public final class LoadForwarder implements LoadCommitter {
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
     Optional<String> owner = ownership.findRemoteOwner(load.schema().tableId());
     // An owner at feature level 3 may write each load as a single chunk.
-    if (owner.isEmpty()
-        || load.rows().byteCount() > Chunk.MAX_BYTES
-        || (load.newKeyTime() != null && !context.getImage().supports(Feature.NEW_KEY_LOOKUP))) {
+    if (owner.isEmpty() || load.rows().byteCount() > Chunk.MAX_BYTES) {
       return localCommitter.commitLoad(load);
     }
     long startNanos = context.loop().nanoTime();
@@ -103,6 +100,6 @@ public final class LoadForwarder implements LoadCommitter {
         .thenComposeAsync(
             _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)),
             context.getRowExecutor(load.getSerializedSize()))
-        .thenApply(result -> ForwardedLoads.encodeResult(result, context.getImage()));
+        .thenApply(ForwardedLoads::encodeResult);
   }
 }

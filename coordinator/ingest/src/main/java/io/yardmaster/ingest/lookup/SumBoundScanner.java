@@ -6,7 +6,6 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Command;
@@ -33,7 +32,6 @@ public final class SumBoundScanner {
   void awaitBound(KeyLookup lookup, WriteSchema schema, long partitionId, LongSupplier deadline) {
     MetadataImage image = lookup.context().getImage();
     if (PartitionGuard.getLivePartition(image, partitionId).hasSumBound()
-        || !image.supports(Feature.SUM_BOUNDS)
         || SumColumn.listColumns(schema).isEmpty()) {
       return;
     }

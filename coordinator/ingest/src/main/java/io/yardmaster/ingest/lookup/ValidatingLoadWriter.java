@@ -14,7 +14,6 @@ import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -150,8 +149,7 @@ public final class ValidatingLoadWriter {
     // the partitions that change after a first validation.
     transaction.writeRows(lastRows, deadline);
     Futures.await(transaction.getPreviousWrite());
-    if (advanceReadVersions(deadline)
-        && lookup.context().getImage().supports(Feature.EXCLUSIVE_COMMIT_HOLDS)) {
+    if (advanceReadVersions(deadline)) {
       Futures.await(
           lookup
               .context()

@@ -5,7 +5,6 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -125,9 +124,7 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
   private List<Long> findUnusedPartitionIds(
       Collection<Long> tableIds, LongSet retainedIds, long maxCount) {
     MetadataImage image = getImage();
-    if (!image.supports(Feature.DROP_UNUSED_PARTITIONS)) {
-      return List.of();
-    }
+
     Predicate<Partition> isUnused = image.createUnusedPartitionFilter();
     return tableIds.stream()
         .flatMap(tableId -> image.catalog().findTable(tableId).stream())

@@ -2,7 +2,6 @@ package io.yardmaster.ingest.transaction;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Commit;
@@ -30,8 +29,7 @@ public final class JournalPrecommitter implements LoadCommitter {
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
     MetadataImage image = context.getImage();
-    if (!image.supports(Feature.JOURNALED_PRECOMMITS)
-        || !image.isCutOverFinal()
+    if (!image.isCutOverFinal()
         || load.getPartitionIds().isEmpty()
         || !image.areReplicasCreated(load.getPartitionIds())) {
       return stagingCommitter.commitLoad(load);
@@ -63,8 +61,7 @@ public final class JournalPrecommitter implements LoadCommitter {
                         PartitionWrite.newBuilder()
                             .setPartitionId(partitionId)
                             .setRowCount(batch.getRowCount()),
-                        load.options(),
-                        image)));
+                        load.options())));
     return commit;
   }
 

@@ -6,7 +6,6 @@ import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.Abort;
@@ -281,7 +280,6 @@ public final class LoadTransaction {
     writer.throwIfFailed();
     context.guard().checkPartitions(writer.getPartitionIds());
 
-    MetadataImage image = context.getImage();
     List<PartitionWrite> writes = writer.getPartitionWrites();
     Commit.Builder builder =
         Commit.newBuilder()
@@ -289,16 +287,17 @@ public final class LoadTransaction {
             .setTableId(schema.tableId())
             .addAllLabels(labels)
             .addAllPartitions(
-                Lists.transform(
-                    writes, write -> effects.describeWrite(write.toBuilder(), options, image)))
+                Lists.transform(writes, write -> effects.describeWrite(write.toBuilder(), options)))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
-    if (!effects.sumBounds().isEmpty() && image.supports(Feature.STORED_SUM_BOUNDS)) {
+    if (!effects.sumBounds().isEmpty()) {
       builder.setStoredSumBound(options.storedSumBound());
     }
-    effects.describeMasterChecks(writes, options, image).ifPresent(builder::setMasterChecks);
+    if (!options.knownPartitionIds().isEmpty()) {
+      builder.getMasterChecksBuilder().addAllKnownPartitionIds(options.knownPartitionIds());
+    }
     return builder.build();
   }
 

@@ -1,13 +1,9 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.proto.MasterChecks;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * What replay must know about written rows to check them against other writes. Immutable.
@@ -41,43 +37,16 @@ public record WriteEffects(
         predicates.isEmpty() ? other.predicates : predicates);
   }
 
-  /** Returns {@code write} with these effects, as far as the feature level allows. */
-  PartitionWrite describeWrite(
-      PartitionWrite.Builder write, CommitOptions options, MetadataImage image) {
-    if (journalsConflicts(image)) {
-      describeConflicts(write, options);
-    }
-    TabletPredicates tablets = predicates.get(write.getPartitionId());
-    if (tablets != null && image.supports(Feature.RETAINED_PREDICATES)) {
-      write.addAllPredicateHeapBytes(tablets.estimateHeapBytes());
-    }
-    return write.build();
-  }
-
-  /** Returns what the master must check of {@code writes} because replay cannot, if anything. */
-  Optional<MasterChecks> describeMasterChecks(
-      List<PartitionWrite> writes, CommitOptions options, MetadataImage image) {
-    MasterChecks.Builder checks =
-        MasterChecks.newBuilder().addAllKnownPartitionIds(options.knownPartitionIds());
-    if (!journalsConflicts(image)
-        && (deletesRows || options.keysReadIndex() > 0 || !sumBounds.isEmpty())) {
-      checks.setStoredSumBound(options.storedSumBound());
-      for (PartitionWrite write : writes) {
-        describeConflicts(checks.addDescribedWritesBuilder().mergeFrom(write), options);
-      }
-    }
-    return Optional.of(checks.build())
-        .filter(result -> !result.equals(MasterChecks.getDefaultInstance()));
-  }
-
-  private void describeConflicts(PartitionWrite.Builder write, CommitOptions options) {
+  /** Returns {@code write} with these effects. */
+  PartitionWrite describeWrite(PartitionWrite.Builder write, CommitOptions options) {
     write
         .setSumBound(sumBounds.getOrDefault(write.getPartitionId(), 0.0))
         .setDeletesKeys(deletesRows)
         .setKeysReadIndex(options.keysReadIndex());
-  }
-
-  private static boolean journalsConflicts(MetadataImage image) {
-    return image.supports(Feature.SUM_BOUNDS) && image.supports(Feature.KEY_DELETION_CONFLICTS);
+    TabletPredicates tablets = predicates.get(write.getPartitionId());
+    if (tablets != null) {
+      write.addAllPredicateHeapBytes(tablets.estimateHeapBytes());
+    }
+    return write.build();
   }
 }

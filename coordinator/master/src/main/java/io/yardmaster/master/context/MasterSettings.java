@@ -1,5 +1,6 @@
 package io.yardmaster.master.context;
 
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.FeatureLevel;
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class MasterSettings {
       Setting.ofBoolean(
           "tablet_version_counters",
           true,
-          "Gives each tablet of a new partition its own version counter, so that a load writes only to the tablets that get rows. It needs feature level 2 and, on an adopted tier, a final cut-over.");
+          "Gives each tablet of a new partition its own version counter, so that a load writes only to the tablets that get rows. On an adopted tier, it needs a final cut-over.");
 
   public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
       Setting.ofInt(
@@ -98,14 +99,14 @@ public final class MasterSettings {
       Setting.ofInt(
           "bootstrap_feature_level",
           FeatureLevel.HIGHEST,
-          FeatureLevel.LOWEST,
+          MinimumFeatureLevel.LEVEL,
           FeatureLevel.HIGHEST,
           "Feature level of a new cluster. A lower one lets coordinators of an earlier release join.");
   public static final Setting<Boolean> BOOTSTRAP_FOR_ADOPTION =
       Setting.ofBoolean(
           "bootstrap_for_adoption",
           false,
-          "Makes a new cluster refuse clients retryably until `adopt run` has ended. Needs feature level 3.");
+          "Makes a new cluster refuse clients retryably until `adopt run` has ended. ");
 
   public static final List<Setting<?>> ALL =
       List.of(

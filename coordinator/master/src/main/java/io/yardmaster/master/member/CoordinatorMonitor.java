@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.cluster.proto.AdminReply;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.MetadataDigest;
@@ -137,7 +138,21 @@ public final class CoordinatorMonitor {
                         .plusNanos(masterContext.nanoTime() - heartbeat.receivedNanos()));
   }
 
-  public CompletableFuture<?> changeMembership(AdminRequest request) {
+  public void changeMembership(AdminRequest request, CompletableFuture<AdminReply> reply) {
+    startMembershipChange(request)
+        .whenComplete(
+            (_, failure) ->
+                masterContext.execute(
+                    () -> {
+                      if (failure == null) {
+                        reply.complete(AdminReply.getDefaultInstance());
+                      } else {
+                        reply.completeExceptionally(YardmasterException.from(failure));
+                      }
+                    }));
+  }
+
+  private CompletableFuture<?> startMembershipChange(AdminRequest request) {
     return switch (request.getKindCase()) {
       case ADD_VOTER -> journal.addMember(request.getAddVoter(), MemberRole.VOTER);
       case ADD_OBSERVER -> {

@@ -1,7 +1,6 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.master.context.MasterContext;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -97,8 +96,7 @@ final class DivergenceTracker {
                 replica.getTabletId(),
                 replica.getNodeId(),
                 replica.getMaxVersion()));
-    if (masterContext.getImage().supports(Feature.DIVERGED_REPLICAS)
-        && journaledReplicaIds.add(replica.getReplicaId())) {
+    if (journaledReplicaIds.add(replica.getReplicaId())) {
       masterContext.propose(JournalRecord.newBuilder().setDivergedReplica(replica), _ -> {});
     }
   }

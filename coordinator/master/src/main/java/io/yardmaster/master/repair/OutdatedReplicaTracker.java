@@ -1,7 +1,6 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.master.context.MasterContext;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
@@ -31,17 +30,14 @@ final class OutdatedReplicaTracker {
     }
   }
 
-  /** Marks all current replicas of the tablet. Below level 3, the mark ends with this term. */
+  /** Marks all current replicas of the tablet. */
   void markReplicas(TabletKey key, Tablet tablet, Runnable onMarked) {
     if (tablet.replicas().stream().allMatch(replica -> isOutdated(key, replica))) {
       onMarked.run();
       return;
     }
     replicaIdLimits.put(key, masterContext.getImage().nextId());
-    if (!masterContext.getImage().supports(Feature.OUTDATED_REPLICAS)) {
-      onMarked.run();
-      return;
-    }
+
     JournalRecord.Builder record = JournalRecord.newBuilder();
     record
         .getReplicaChangeBuilder()

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.TransactionStore;
@@ -135,14 +134,11 @@ public final class ReportReconciler {
 
   /** Runs off the loop. */
   private void recordSizes(MetadataImage image, List<ReplicaInfo> replicas) {
-    if (image.supports(Feature.PARTITION_STATISTICS)) {
-      PartitionSizes sizes = sizeMeter.addReport(image, replicas);
-      if (sizes.getSizesCount() > 0) {
-        masterContext.execute(
-            () ->
-                masterContext.propose(
-                    JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
-      }
+    PartitionSizes sizes = sizeMeter.addReport(image, replicas);
+    if (sizes.getSizesCount() > 0) {
+      masterContext.execute(
+          () ->
+              masterContext.propose(JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
     }
   }
 

@@ -19,7 +19,6 @@ import io.yardmaster.master.repair.RepairStep.Remove;
 import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
@@ -310,17 +309,15 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .setObservedJournalIndex(observation.image().journalIndex());
     for (Replica replica : planner.tablet().replicas()) {
       change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
-      if (masterContext.getImage().supports(Feature.OBSERVED_STAGED_ROWSETS)) {
-        observation
-            .findInfo(replica)
-            .filter(info -> info.getStagedTxnIdsCount() > 0)
-            .ifPresent(
-                info ->
-                    change
-                        .addStagedRowsetsBuilder()
-                        .setReplicaId(replica.id())
-                        .addAllTxnIds(info.getStagedTxnIdsList()));
-      }
+      observation
+          .findInfo(replica)
+          .filter(info -> info.getStagedTxnIdsCount() > 0)
+          .ifPresent(
+              info ->
+                  change
+                      .addStagedRowsetsBuilder()
+                      .setReplicaId(replica.id())
+                      .addAllTxnIds(info.getStagedTxnIdsList()));
     }
     return change;
   }
@@ -376,9 +373,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
               planner,
               change
                   .setQuarantineReplicaId(replica.id())
-                  .setIsCorrupt(
-                      observation.isCorrupt(replica)
-                          && masterContext.getImage().supports(Feature.QUARANTINE_CAUSES)),
+                  .setIsCorrupt(observation.isCorrupt(replica)),
               () -> {
                 context
                     .divergence()

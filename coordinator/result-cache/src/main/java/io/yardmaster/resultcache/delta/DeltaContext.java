@@ -5,11 +5,9 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.TableOwnership;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -62,19 +60,12 @@ record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Bu
     return cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
   }
 
-  /** Returns the other live coordinators, or none while some may not know the calls (S14). */
-  List<String> listPeers() {
-    return getImage().supports(Feature.DELTA_EXCHANGE)
-        ? cluster.listLivePeerAddresses()
-        : List.of();
-  }
-
   /**
    * Returns the peer that computes the partition's deltas for all coordinators, if it is a peer.
    */
   Optional<String> findRemoteOwner(long partitionId) {
     Table table = findTable(partitionId);
-    return table != null && getImage().supports(Feature.DELTA_EXCHANGE)
+    return table != null
         ? new TableOwnership(cluster).findRemoteOwner(table.id())
         : Optional.empty();
   }

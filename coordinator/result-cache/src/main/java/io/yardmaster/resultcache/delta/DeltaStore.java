@@ -135,7 +135,7 @@ public final class DeltaStore implements DeltaSource {
       attempts = fetcher.fetchDeltas(owner, range);
     }
     attempts = attempts.thenComposeAsync(_ -> builder.buildDeltas(range), context.loop());
-    for (String peer : context.listPeers()) {
+    for (String peer : context.cluster().listLivePeerAddresses()) {
       if (!peer.equals(owner)) {
         attempts = attempts.thenComposeAsync(_ -> fetcher.fetchDeltas(peer, range), context.loop());
       }

@@ -113,7 +113,7 @@ final class Subscriptions {
             .setSubscriberAddress(context.getOwnAddress())
             .addAllPartitionIds(partitionIds)
             .build();
-    for (String address : context.listPeers()) {
+    for (String address : context.cluster().listLivePeerAddresses()) {
       context.cluster().peerClient().call(address, SUBSCRIBE, request, RENEWAL_INTERVAL);
     }
   }

@@ -1,14 +1,12 @@
 package io.yardmaster.resultcache.store;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.proto.AnnounceViewsRequest;
@@ -51,9 +49,7 @@ final class PeerEntryCopier implements EntryCopier {
   @Override
   public CompletableFuture<Boolean> announceViews(
       List<HashCode> fingerprints, long tableId, MetadataImage image) {
-    if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
-      return completedFuture(false);
-    }
+
     AnnounceViewsRequest request =
         AnnounceViewsRequest.newBuilder()
             .setTableId(tableId)
@@ -83,9 +79,7 @@ final class PeerEntryCopier implements EntryCopier {
   @Override
   public CompletableFuture<Map<CacheEntry.Claim, CompletableFuture<EntryState>>> startCopies(
       List<CacheEntry.Claim> claims, MetadataImage image) {
-    if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
-      return completedFuture(Map.of());
-    }
+
     FindEntriesRequest.Builder request =
         FindEntriesRequest.newBuilder()
             .setRelease(EntryServer.RELEASE)

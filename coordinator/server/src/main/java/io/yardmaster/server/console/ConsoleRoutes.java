@@ -10,7 +10,6 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.Database;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.server.http.BasicAuthentication;
@@ -75,9 +74,7 @@ public final class ConsoleRoutes {
     identity.checkGlobalPrivilege(cluster.metadata().getImage(), Privilege.ADMIN_PRIV);
     var activities = callCoordinators(GET_ACTIVITY, Activity.class);
     CompletableFuture<Map<String, TrafficCounters.Totals>> traffic =
-        cluster.metadata().getImage().supports(Feature.DIAGNOSTICS)
-            ? callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class)
-            : CompletableFuture.completedFuture(Map.of());
+        callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class);
     List<Incident> failedLoads =
         sessions
             .getDiagnostics()

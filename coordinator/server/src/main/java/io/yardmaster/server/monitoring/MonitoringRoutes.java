@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
@@ -93,6 +94,11 @@ public record MonitoringRoutes(
         .orTimeout(READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             _ -> {
+              var rejection = MinimumFeatureLevel.findRejection(cluster.metadata().getImage());
+              if (rejection.isPresent()) {
+                return HttpReply.ofText(
+                    503, "not ready: %s\n".formatted(rejection.get().getMessage()));
+              }
               JournalStatus journal = cluster.health().getJournalStatus();
               return HttpReply.ofText(
                   503,

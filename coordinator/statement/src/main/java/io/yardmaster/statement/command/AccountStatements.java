@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Grant;
@@ -115,9 +114,7 @@ public final class AccountStatements {
         host);
     Account.Builder user =
         Account.newBuilder().setName(Clauses.decodeNameOrString(name.user)).setHost(host);
-    if (context.getImage().supports(Feature.ACCOUNT_IDS)) {
-      user.setId(new SecureRandom().nextLong(1, Long.MAX_VALUE));
-    }
+    user.setId(new SecureRandom().nextLong(1, Long.MAX_VALUE));
     if (statement.passwordClause() != null) {
       user.putAllCredentials(passwords.encodePassword(statement.passwordClause()));
     }

@@ -5,7 +5,6 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -88,11 +87,11 @@ public final class AlterTableStatement {
 
   /** Version 1 of the manifest has only one default for each column. */
   private void checkAddedTimeIsExportable() {
-    String operation = "Adding a column with the current time as its default";
-    context.getImage().requireFeature(Feature.ADDED_TIME_DEFAULT, operation);
+
     if (!context.getImage().isCutOverFinal()) {
       throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED, operation + " needs ALTER SYSTEM FINALIZE CUTOVER first");
+          ErrorCode.NOT_SUPPORTED,
+          "Adding a column with the current time as its default needs ALTER SYSTEM FINALIZE CUTOVER first");
     }
   }
 

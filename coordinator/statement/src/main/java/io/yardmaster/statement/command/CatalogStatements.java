@@ -6,7 +6,6 @@ import static io.yardmaster.statement.support.Errors.createError;
 import com.google.common.base.Ascii;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
@@ -159,7 +158,7 @@ public final class CatalogStatements {
 
   private void releaseLabels(CleanLabelContext statement) {
     context.checkGlobalPrivilege(Privilege.ADMIN_PRIV);
-    context.getImage().requireFeature(Feature.LABEL_LIFECYCLE, "CLEAN LABEL");
+
     Command.ReleaseLabels.Builder release =
         Command.ReleaseLabels.newBuilder()
             .setDatabase(TableName.decodeDatabaseName(statement.databaseClause().qualifiedName()))
@@ -209,7 +208,7 @@ public final class CatalogStatements {
 
   private void purgeRecycleBin(PurgeRecycleBinContext statement) {
     context.checkGlobalPrivilege(Privilege.ADMIN_PRIV);
-    context.getImage().requireFeature(Feature.PURGE_RECYCLE_BIN, "DROP CATALOG RECYCLE BIN");
+
     String columnName = Clauses.decodeNameOrString(statement.nameOrString());
     Kind kind =
         switch (Ascii.toLowerCase(columnName)) {

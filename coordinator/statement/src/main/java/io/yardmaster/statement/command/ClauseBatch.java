@@ -91,7 +91,7 @@ final class ClauseBatch {
   }
 
   private void flushSteps() {
-    if (pendingSteps.size() > 1 && context.getImage().supports(Feature.COMMAND_STEPS)) {
+    if (pendingSteps.size() > 1) {
       context.executeCommand(
           Command.newBuilder().addAllSteps(pendingSteps.stream().map(Step::command).toList()));
       appliedClauseCount = pendingSteps.getLast().clauseNumber();

@@ -7,13 +7,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;
@@ -45,6 +42,9 @@ public final class ClusterStatements {
   }
 
   public void executeStatement(ClusterStatementContext statement) {
+    if (statement instanceof ChangeCoordinatorsContext) {
+      context.pinImageAtAnyFeatureLevel();
+    }
     context.checkGlobalPrivilege(
         statement instanceof RepairTableContext || statement instanceof DiscardLostRowsContext
             ? Privilege.ADMIN_PRIV
@@ -64,31 +64,17 @@ public final class ClusterStatements {
                       Command.DecommissionNodes.newBuilder()
                           .addAllAddresses(resolveNodes(decommission.stringList()))
                           .setCancel(decommission.cancel != null)));
-      case FinalizeCutOverContext _ -> {
-        context.getImage().requireFeature(Feature.FINAL_CUT_OVER, "ALTER SYSTEM FINALIZE CUTOVER");
-        context.executeCommand(
-            Command.newBuilder().setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
-      }
-      case SetFeatureLevelContext set ->
-          setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
+      case FinalizeCutOverContext _ ->
+          context.executeCommand(
+              Command.newBuilder()
+                  .setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
+
       default ->
           Futures.await(
               context
                   .getCluster()
                   .master()
                   .executeAdminRequest(createAdminRequest(statement).build()));
-    }
-  }
-
-  /** The master checks the members too, unless its own release predates feature levels. */
-  private void setFeatureLevel(int level) {
-    ClusterContext cluster = context.getCluster();
-    if (FeatureLevelChange.isRequired(
-        context.getImage(), level, cluster.health().getStatus().getCoordinatorsList())) {
-      Futures.await(
-          cluster
-              .master()
-              .executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(level).build()));
     }
   }
 
@@ -100,10 +86,10 @@ public final class ClusterStatements {
               context
                   .getTable(Privilege.ADMIN_PRIV, context.resolveTableName(repair.qualifiedName()))
                   .id());
-      case DiscardLostRowsContext discard -> {
-        context.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
-        yield request.setDiscardLostRowsTxnId(Clauses.decodeLong(discard.stop));
-      }
+      case DiscardLostRowsContext discard ->
+          request.setDiscardLostRowsTxnId(Clauses.decodeLong(discard.stop));
+      case SetFeatureLevelContext set ->
+          request.setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
       case TransferMasterContext transfer ->
           request.setTransferMaster(
               transfer.STRING_LITERAL() == null ? "" : decodeAddress(transfer.stop));

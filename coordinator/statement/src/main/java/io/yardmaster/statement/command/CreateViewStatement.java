@@ -51,7 +51,7 @@ public record CreateViewStatement(StatementContext context, QueryRunner queries)
     VariableHints.checkViewQuery(view.getQueryText());
     // Planned as the user's own query, which checks SELECT_PRIV on its tables.
     checkViewColumns(view, queries.planQuery(context, statement.query()).columns());
-    ViewCompatibility.checkFeatureLevel(statement.query(), context.getImage());
+
     Errors.ignoreErrorsIf(
         statement.ifNotExists() != null,
         () ->

@@ -3,7 +3,6 @@ package io.yardmaster.statement.command;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
@@ -24,9 +23,6 @@ import java.util.TreeMap;
 
 /** The clauses of ALTER TABLE that add, drop and install temporary partitions. */
 record TemporaryPartitions(StatementContext context, Table table) {
-  TemporaryPartitions {
-    context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "A temporary partition");
-  }
 
   /**
    * Records the versions from which the user starts, so that a replacement can detect later loads.

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.statement.proto.Incident;
@@ -79,13 +78,11 @@ public final class Incidents {
     List<CompletableFuture<ListIncidentsReply>> replies =
         new ArrayList<>(List.of(listLocalIncidents(request)));
     for (String address : cluster.listLivePeerAddresses()) {
-      if (cluster.metadata().getImage().supports(Feature.DIAGNOSTICS)) {
-        replies.add(
-            cluster
-                .peerClient()
-                .call(address, LIST, request, PEER_TIMEOUT)
-                .exceptionally(_ -> ListIncidentsReply.getDefaultInstance()));
-      }
+      replies.add(
+          cluster
+              .peerClient()
+              .call(address, LIST, request, PEER_TIMEOUT)
+              .exceptionally(_ -> ListIncidentsReply.getDefaultInstance()));
     }
     return CompletableFuture.supplyAsync(
         () ->

@@ -54,6 +54,9 @@ public final class ClusterListings {
   }
 
   public VirtualTable createListing(ClusterListingContext syntax) {
+    if (syntax instanceof ShowCoordinatorsContext) {
+      context.pinImageAtAnyFeatureLevel();
+    }
     if (!(syntax instanceof ShowPartitionsContext || syntax instanceof ShowDataContext)) {
       context.getIdentity().checkCanSeeCluster(context.getImage());
     }

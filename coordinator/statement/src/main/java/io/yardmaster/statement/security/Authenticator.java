@@ -79,7 +79,7 @@ public final class Authenticator {
   public Authenticator(ClusterContext context) {
     this(
         context.metadata()::getImage,
-        context.metadata()::awaitReadBarrier,
+        context.metadata()::awaitCatchUp,
         new CredentialCodec(
             Secrets.readSecret(context.settings(), RpcSettings.CLUSTER_SECRET_FILE)),
         Secrets.readSecret(context.settings(), SecuritySettings.ROOT_PASSWORD_FILE),

@@ -134,12 +134,19 @@ public final class StatementContext implements AutoCloseable {
 
   /** Returns the statement's snapshot. The first call takes the read barrier (S8). */
   public MetadataImage getImage() {
-    if (image == null) {
-      MetadataImage current = awaitResult(cluster.metadata().awaitReadBarrier());
-      getIdentity().checkAccountExists(current);
-      image = current;
-    }
-    return image;
+    return image == null ? pinImage(cluster.metadata().awaitReadBarrier()) : image;
+  }
+
+  /** Takes the snapshot of a statement that an operator needs to finish an upgrade. */
+  public void pinImageAtAnyFeatureLevel() {
+    var _ = pinImage(cluster.metadata().awaitCatchUp());
+  }
+
+  private MetadataImage pinImage(CompletableFuture<MetadataImage> barrier) {
+    MetadataImage current = awaitResult(barrier);
+    getIdentity().checkAccountExists(current);
+    image = current;
+    return current;
   }
 
   /** For work that has named no table, such as {@code SELECT 1}, and so needs no read barrier. */

@@ -18,7 +18,6 @@ import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
@@ -81,7 +80,7 @@ public final class InsertStatements {
     if (statement.label != null || statement.temporary != null) {
       throw Syntax.createUnsupportedError("INSERT OVERWRITE with a label or a temporary partition");
     }
-    context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
+
     return context.getVariables().isEnabled(SystemVariables.OVERWRITE_REJECTS_LOADS)
         ? new LoadFence(context, table, decodePartitionNames(statement))
             .runFenced(() -> overwritePartitions(statement))
@@ -171,10 +170,7 @@ public final class InsertStatements {
       }
       return StatementResult.EMPTY;
     }
-    long loaderTxnId =
-        context.getImage().supports(Feature.TABLE_LOADERS)
-            ? context.awaitResult(context.getCluster().master().allocateTxnId().copy())
-            : 0;
+    long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
     long tableId = createLoadedTable(name, command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
       MetadataImage image = context.getCluster().metadata().getImage();
@@ -184,7 +180,7 @@ public final class InsertStatements {
               .build();
       return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));
     } catch (RuntimeException e) {
-      dropCreatedTable(name, tableId, loaderTxnId != 0, YardmasterException.from(e));
+      dropCreatedTable(name, tableId, YardmasterException.from(e));
       throw e;
     }
   }
@@ -194,34 +190,30 @@ public final class InsertStatements {
     try {
       return context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
     } catch (LateReplicasException e) {
-      dropCreatedTable(name, e.getObjectId(), command.getLoaderTxnId() != 0, e);
+      dropCreatedTable(name, e.getObjectId(), e);
       throw e;
     } catch (YardmasterException e) {
-      if (command.getLoaderTxnId() != 0) {
-        // The master drops the table of an aborted loader, even if it is created only later.
-        var _ =
-            context
-                .getCluster()
-                .master()
-                .abort(
-                    Abort.newBuilder()
-                        .setTxnId(command.getLoaderTxnId())
-                        .setReason("its CREATE TABLE failed")
-                        .build(),
-                    LOADER_ABORT_TIMEOUT);
-      }
+      // The master drops the table of an aborted loader, even if it is created only later.
+      var _ =
+          context
+              .getCluster()
+              .master()
+              .abort(
+                  Abort.newBuilder()
+                      .setTxnId(command.getLoaderTxnId())
+                      .setReason("its CREATE TABLE failed")
+                      .build(),
+                  LOADER_ABORT_TIMEOUT);
       throw e;
     }
   }
 
-  private void dropCreatedTable(
-      TableName name, long tableId, boolean hasLoader, YardmasterException loadFailure) {
+  private void dropCreatedTable(TableName name, long tableId, YardmasterException loadFailure) {
     Command.DropTable.Builder drop =
         Command.DropTable.newBuilder().setTableId(tableId).setForceIfUnused(true);
     try {
       // Replay purges the table only before a commit, so that is safe after an unknown outcome.
-      if (!(hasLoader && tryDropUnloadedTable(tableId))
-          && loadFailure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+      if (!tryDropUnloadedTable(tableId) && loadFailure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
         // Into the recycle bin, if another client has already loaded rows.
         context.executeCommand(
             Command.newBuilder()

@@ -3,7 +3,6 @@ package io.yardmaster.statement.write;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
@@ -44,8 +43,7 @@ final class PartitionOverwrite implements AutoCloseable {
         Staging.newBuilder()
             .setArea("overwrite-" + UUID.randomUUID())
             .setExpiryTimeMillis(Instant.now().plus(timeout).toEpochMilli())
-            .setTimeoutMillis(
-                context.getImage().supports(Feature.STAGING_TIMEOUTS) ? timeout.toMillis() : 0)
+            .setTimeoutMillis(timeout.toMillis())
             .build();
   }
 

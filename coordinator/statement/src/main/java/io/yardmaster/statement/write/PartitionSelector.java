@@ -3,7 +3,6 @@ package io.yardmaster.statement.write;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -82,17 +81,15 @@ record PartitionSelector(MetadataImage image, Table table) {
    * beside it.
    */
   boolean hasPrecommittedUpdate(List<Long> partitionIds) {
-    return image.supports(Feature.DISJOINT_KEYS)
-        && image.unfinishedTransactions().values().stream()
-            .map(UnfinishedTransaction::getStatus)
-            .filter(
-                status ->
-                    status.getTableId() == table.id()
-                        && status.getState() == TransactionState.PRECOMMITTED)
-            .flatMap(status -> status.getPartitionsList().stream())
-            .anyMatch(
-                write ->
-                    write.getKeysReadIndex() > 0 && partitionIds.contains(write.getPartitionId()));
+    return image.unfinishedTransactions().values().stream()
+        .map(UnfinishedTransaction::getStatus)
+        .filter(
+            status ->
+                status.getTableId() == table.id()
+                    && status.getState() == TransactionState.PRECOMMITTED)
+        .flatMap(status -> status.getPartitionsList().stream())
+        .anyMatch(
+            write -> write.getKeysReadIndex() > 0 && partitionIds.contains(write.getPartitionId()));
   }
 
   static PartitionVersion createVersion(Partition partition, long version) {

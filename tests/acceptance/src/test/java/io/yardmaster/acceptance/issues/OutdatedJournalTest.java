@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +27,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 class OutdatedJournalTest {
   private static final String COUNT_QUERY = "SELECT COUNT(*) FROM t";
-  private static final String LEVEL_TWO_TAG = "feature-level-2";
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -36,13 +34,11 @@ class OutdatedJournalTest {
   private IssueDatabase database;
 
   @BeforeEach
-  void startCluster(TestInfo test) {
+  void startCluster() {
     cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
             .setNodeCount(1)
-            .putCoordinatorSetting(
-                "bootstrap_feature_level", test.getTags().contains(LEVEL_TWO_TAG) ? "2" : "3")
             .putCoordinatorSetting("watermark_directory", directory.resolve("watermark").toString())
             .start();
     voter = cluster.getCluster().getCoordinators().getFirst();
@@ -100,17 +96,6 @@ class OutdatedJournalTest {
 
   @Test
   void waitsForOperatorWithDiskFromBeforeStagedPrecommit() {
-    database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
-
-    assertOldDiskIsDetected();
-  }
-
-  @Test
-  @Tag(LEVEL_TWO_TAG)
-  @ExpectedToFail(
-      value = "JOURNAL-14: staged rowsets without a backup prove no loss",
-      withExceptions = KnownIssueError.class)
-  void waitsForOperatorWithDiskFromBeforePrecommitWithoutRedoLog() {
     database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
 
     assertOldDiskIsDetected();

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repair restores the staged rowsets of a pre-commit on real nodes. */
 @Tag("long")
@@ -44,25 +43,6 @@ class PrecommitRepairTest extends RepairFixture {
                 "SELECT count(*) FROM u WHERE CAST(substr(v, 1001) AS INT) = 19900 + k AND added = 2 AND (k > 0 OR w = 7)"))
         .as("%s", updateReply)
         .containsExactly("100");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RA2, RA3, RE3: below level 3, a staged pre-commit has no backup",
-      withExceptions = KnownIssueError.class)
-  void keepsStagedPrecommitAtLevelTwo() {
-    builder.putCoordinatorSetting("bootstrap_feature_level", "2");
-    startCluster(3, CREATE_TABLE.formatted(1, 3));
-    long transactionId = stagePrecommit();
-
-    replaceEveryDisk("t");
-    JsonNode reply = database.commitLoad(transactionId);
-
-    KnownIssueError.assertCorrectBehavior(
-        () ->
-            assertThat(database.executeSql("SELECT count(*) FROM t"))
-                .as("%s", reply)
-                .containsExactly("40000"));
   }
 
   private void replaceEveryDisk(String... tableNames) {

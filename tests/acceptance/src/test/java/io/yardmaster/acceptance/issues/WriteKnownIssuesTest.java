@@ -20,30 +20,6 @@ class WriteKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "RE5: at level 1, a retry across a table swap is told to use another label",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  void recognizesRetryAcrossSwapAtLevelOne() {
-    try (TestCluster cluster = startCluster("bootstrap_feature_level", "1")) {
-      IssueDatabase database =
-          IssueDatabase.create(
-              cluster.getClient(0), CREATE_SCANS, "CREATE TABLE staging LIKE scans");
-      database.loadRows("scans", "1", "label:batch");
-      database.executeSql(
-          "INSERT INTO staging SELECT * FROM scans",
-          "ALTER TABLE scans REPLACE WITH TABLE staging");
-      JsonNode reply = database.sendLoad("scans", "1", "label:batch");
-
-      assertCorrectBehavior(
-          () ->
-              assertThat(reply.path("ExistingJobStatus").asText())
-                  .as("%s", reply)
-                  .isEqualTo("FINISHED"));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value =
           "RC4: an UPDATE conflicts with loads of other keys if it reads their partition for over 2 s",
       withExceptions = KnownIssueError.class)

@@ -5,7 +5,6 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -172,33 +171,26 @@ class WriteOutcomeTest {
   }
 
   @Test
-  void levelOneKeepsColumnsNotNullAndSumsInRange() {
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .setCoordinatorCount(1)
-            .setNodeCount(3)
-            .putCoordinatorSetting("bootstrap_feature_level", "1")
-            .start()) {
-      IssueDatabase database =
-          IssueDatabase.create(
-              cluster.getClient(0),
-              CREATE_ORDERS,
-              "INSERT INTO orders VALUES (1, 7, 0)",
-              "CREATE TABLE totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET);
-      long updateId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
-      database.trySql("DELETE FROM orders WHERE k = 1");
-      database.commitLoad(updateId);
-      long firstSumId = database.loadRows("totals", LARGE_AMOUNT_ROW, TWO_PHASE);
-      database.sendLoad("totals", LARGE_AMOUNT_ROW);
-      database.commitLoad(firstSumId);
-      long secondSumId = database.loadRows("totals", "1,2000000000000000000", TWO_PHASE);
-      database.sendLoad("totals", "1,2000000000000000000");
-      database.loadRows("totals", "1,1");
-      database.commitLoad(secondSumId);
+  void keepsColumnsNotNullAndSumsInRangeBesidePrecommits() {
 
-      assertThat(database.executeSql("SELECT * FROM orders UNION ALL SELECT *, 0 FROM totals"))
-          .containsExactlyInAnyOrder("1|7|1", "1|8000000000000000001|0");
-    }
+    IssueDatabase database =
+        IssueDatabase.create(
+            CREATE_ORDERS,
+            "INSERT INTO orders VALUES (1, 7, 0)",
+            "CREATE TABLE totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET);
+    long updateId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
+    database.trySql("DELETE FROM orders WHERE k = 1");
+    database.commitLoad(updateId);
+    long firstSumId = database.loadRows("totals", LARGE_AMOUNT_ROW, TWO_PHASE);
+    database.sendLoad("totals", LARGE_AMOUNT_ROW);
+    database.commitLoad(firstSumId);
+    long secondSumId = database.loadRows("totals", "1,2000000000000000000", TWO_PHASE);
+    database.sendLoad("totals", "1,2000000000000000000");
+    database.loadRows("totals", "1,1");
+    database.commitLoad(secondSumId);
+
+    assertThat(database.executeSql("SELECT * FROM orders UNION ALL SELECT *, 0 FROM totals"))
+        .containsExactlyInAnyOrder("1|7|1", "1|8000000000000000001|0");
   }
 
   @Test

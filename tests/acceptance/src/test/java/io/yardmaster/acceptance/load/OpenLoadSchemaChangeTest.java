@@ -3,16 +3,13 @@ package io.yardmaster.acceptance.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
 class OpenLoadSchemaChangeTest {
@@ -131,28 +128,6 @@ class OpenLoadSchemaChangeTest {
     JsonNode reply = sendValueAfterChange("v INT", "RENAME COLUMN v weight", "Cork", 0);
 
     assertThat(reply.path("ErrorCode").asText()).as("%s", reply).isEqualTo("INVALID_DATA");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-2: below level 3, a JSON load with a column's former name stores NULL",
-      withExceptions = AssertionError.class)
-  @Tag("long")
-  void laterLoadReadsFormerNameAtLevelTwo() {
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .setCoordinatorCount(1)
-            .setNodeCount(3)
-            .putCoordinatorSetting("bootstrap_feature_level", "2")
-            .start()) {
-      LoadDatabase levelTwoDatabase = new LoadDatabase(cluster.getClient(0), cluster.getClient(0));
-      levelTwoDatabase.executeSql(
-          "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
-      levelTwoDatabase.executeSql("ALTER TABLE $db.t RENAME COLUMN v weight");
-      levelTwoDatabase.loadRows("t", OLD_ROW, "format:json");
-
-      assertThat(levelTwoDatabase.executeSql("SELECT * FROM $db.t")).containsExactly("[1, 1]");
-    }
   }
 
   @Test

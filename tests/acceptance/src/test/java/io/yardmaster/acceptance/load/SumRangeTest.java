@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.yardmaster.cli.cluster.CoordinatorClient;
-import io.yardmaster.testing.TestCluster;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -144,31 +142,6 @@ class SumRangeTest {
     assertThat(statuses).filteredOn("Success"::equals).hasSize(8);
     assertThat(database.executeSql("SELECT total FROM $db.t"))
         .containsOnly("[8000000000000000000]");
-  }
-
-  @Test
-  void sumsFromBeforeFeatureLevelTwoCannotWrap() {
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .setCoordinatorCount(1)
-            .setNodeCount(1)
-            .putCoordinatorSetting("bootstrap_feature_level", "1")
-            .start()) {
-      CoordinatorClient client = cluster.getClient(0);
-      client.executeSql("CREATE DATABASE d");
-      client.executeSql(
-          "CREATE TABLE d.t (id INT, total BIGINT SUM, price DECIMAL(38, 2) SUM) AGGREGATE KEY(id) PARTITION BY RANGE(id) (PARTITION large VALUES LESS THAN (2), PARTITION small VALUES LESS THAN (3)) DISTRIBUTED BY HASH(id) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
-      client.executeSql("INSERT INTO d.t VALUES (1, %d, 1), (2, 5, 1)".formatted(Long.MAX_VALUE));
-      client.executeSql("ALTER SYSTEM SET FEATURE LEVEL 2");
-
-      assertThatThrownBy(() -> client.executeSql("INSERT INTO d.t VALUES (1, 1, 1)"))
-          .hasMessageContaining(OUT_OF_RANGE);
-      client.executeSql("INSERT INTO d.t VALUES (1, -1, 1), (2, 1, 1)");
-
-      assertThat(client.executeSql("SELECT total FROM d.t ORDER BY id"))
-          .extracting(row -> row.get("total"))
-          .containsExactly(String.valueOf(Long.MAX_VALUE - 1), "6");
-    }
   }
 
   private void createTable(String type) {

@@ -11,29 +11,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class PartialAlterTest {
-  @Test
-  @ExpectedToFail(
-      value = "HISTORY-20: below level 3, a refused clause leaves the earlier ones applied",
-      withExceptions = AssertionError.class)
-  void appliesNoClauseBeforeRefusedOneAtLevelTwo() {
-    assertRowSurvives(2, "DROP PARTITION p1, DROP PARTITION missing");
-  }
 
   @Test
   @ExpectedToFail(
       value = "HISTORY-20: a dependent clause on temporary partitions starts a second step",
       withExceptions = AssertionError.class)
   void appliesNoClauseBeforeRefusedTemporaryPartition() {
-    assertRowSurvives(3, "DROP PARTITION p1, ADD TEMPORARY PARTITION p2 VALUES IN (1)");
+    assertRowSurvives("DROP PARTITION p1, ADD TEMPORARY PARTITION p2 VALUES IN (1)");
   }
 
-  private static void assertRowSurvives(int featureLevel, String clauses) {
+  private static void assertRowSurvives(String clauses) {
     try (TestCluster cluster =
-        TestCluster.builder()
-            .setCoordinatorCount(1)
-            .setNodeCount(3)
-            .putCoordinatorSetting("bootstrap_feature_level", Integer.toString(featureLevel))
-            .start()) {
+        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
+
       CoordinatorClient client = cluster.getClient(0);
       client.executeSql("CREATE DATABASE freight");
       client.executeSql(

@@ -5,8 +5,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
@@ -111,7 +109,7 @@ final class JournalChecker {
           "Replay threw on %s: %s",
           record,
           outcome);
-      checkFeatureLevel(before, record);
+      checkReversibleCutOver(before, record);
       checkVisibleVersions(before);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
@@ -151,26 +149,23 @@ final class JournalChecker {
     }
   }
 
-  private void checkFeatureLevel(MetadataImage before, JournalRecord record) {
-    boolean needsLevelTwo =
-        record.getKindCase().getNumber() > JournalRecord.RAISE_FEATURE_LEVEL_FIELD_NUMBER
-            || record.getReplicaChange().getStagedRowsetsCount() > 0
+  private void checkReversibleCutOver(MetadataImage before, JournalRecord record) {
+    boolean isIrreversible =
+        record.getCommand().getCommand().hasCreatePrecommitRedoLog()
             || record.getCommand().getPlacementsList().stream()
                 .anyMatch(Placement::getTabletCounters)
             || record.getCommit().getPartitionsList().stream()
                 .anyMatch(write -> write.getBucketsCount() > 0)
             || !record.getCommit().getRows().isEmpty();
     scheduler.checkRule(
-        !needsLevelTwo || before.featureLevel() > FeatureLevel.LOWEST,
+        !isIrreversible || before.isCutOverFinal(),
         Rule.S14,
-        "%s was journaled at feature level 1",
+        "%s was journaled before the cut-over was final",
         record);
   }
 
   private void checkRecycledPrecommits(MetadataImage before) {
-    if (!before.supports(Feature.DROP_REFUSES_PRECOMMIT)) {
-      return;
-    }
+
     for (long txnId : image.unfinishedTransactions().keySet()) {
       for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
         Partition partition = image.partitions().get(write.getPartitionId());

@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.cluster;
 
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.master.context.MasterSettings;
@@ -51,7 +52,9 @@ public record Scenario(
             .with(
                 MasterSettings.BOOTSTRAP_FEATURE_LEVEL,
                 String.valueOf(
-                    scheduler.getRandom().nextInt(FeatureLevel.LOWEST, FeatureLevel.HIGHEST + 1)))
+                    scheduler
+                        .getRandom()
+                        .nextInt(MinimumFeatureLevel.LEVEL, FeatureLevel.HIGHEST + 1)))
             .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, drawTimeout(scheduler))
             .with(MasterSettings.RECYCLE_BIN_RETENTION, drawTimeout(scheduler))
             .with(MasterSettings.ID_BLOCK_TIMEOUT, drawTimeout(scheduler))

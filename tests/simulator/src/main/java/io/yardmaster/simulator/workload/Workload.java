@@ -107,6 +107,11 @@ public final class Workload {
 
   public void raiseFeatureLevel() {
     client.sendAdminRequest(_ -> AdminRequest.newBuilder().setFeatureLevel(FeatureLevel.HIGHEST));
+  }
+
+  public void finalizeCutOver() {
+    sendCommand(
+        Command.newBuilder().setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
     // Only later partitions can have a version counter for each tablet.
     scheduler.schedule(
         scheduler.drawDuration(1, 1_000),

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
 import io.yardmaster.cluster.MasterClient;
-import io.yardmaster.cluster.proto.AdminRequest;
-import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
@@ -29,16 +27,16 @@ class PrecommitDurabilityTest extends ScriptedFixture {
   private long txnId;
 
   @Override
-  Settings createSettings() {
-    return super.createSettings().with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2");
+  boolean isAdopted() {
+    return true;
   }
 
-  /** The load predates level 3, so it has no redo log. */
+  /** The load predates the final cut-over, so it has no redo log. */
   @BeforeEach
   void precommitLoad() {
     txnId = loadRow(/* twoPhase= */ true).txnId();
-    getResult(
-        getMaster().executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(3).build()));
+    executeCommand(
+        Command.newBuilder().setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
   }
 
   @Test

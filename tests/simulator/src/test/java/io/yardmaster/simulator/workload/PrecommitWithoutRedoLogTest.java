@@ -14,17 +14,20 @@ import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.simulator.node.NodeHost;
 import org.junit.jupiter.api.Test;
 
-/** At feature level 2, the staged rowsets of a pre-commit are its only copies. */
+/** Before a final cut-over, the staged rowsets of a pre-commit are its only copies. */
 class PrecommitWithoutRedoLogTest extends ScriptedFixture {
   /** Each test creates its own table. */
   @Override
   void createTablet() {}
 
   @Override
+  boolean isAdopted() {
+    return true;
+  }
+
+  @Override
   Settings createSettings() {
-    return super.createSettings()
-        .with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2")
-        .with(MasterSettings.PLACEMENT_GROUP_SIZE, "1");
+    return super.createSettings().with(MasterSettings.PLACEMENT_GROUP_SIZE, "1");
   }
 
   @Test

@@ -64,8 +64,14 @@ abstract class ScriptedFixture {
     assertLoadBecomesVisible();
   }
 
+  /** Returns whether the cluster starts as an adopted one, whose pre-commits have no redo log. */
+  boolean isAdopted() {
+    return false;
+  }
+
   /** Adds {@code replicationFactor} nodes, and a table with one partition on them. */
   void createTable(int replicationFactor, int bucketCount) {
+
     voters = Stream.generate(this::addNode).limit(replicationFactor).toList();
     createTableOnExistingNodes(replicationFactor, bucketCount);
   }
@@ -116,6 +122,9 @@ abstract class ScriptedFixture {
   }
 
   NodeHost addNode() {
+    if (isAdopted() && cluster.getNodes().isEmpty()) {
+      new EmptyTierAdoption(scheduler, cluster).adoptTier();
+    }
     String address = cluster.startNewNode();
     executeCommand(
         Command.newBuilder().setAddNodes(Command.AddNodes.newBuilder().addAddresses(address)));

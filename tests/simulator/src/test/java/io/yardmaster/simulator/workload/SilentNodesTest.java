@@ -21,11 +21,15 @@ class SilentNodesTest extends ScriptedFixture {
   private long committedTxnId;
   private long otherTxnId;
 
+  /** Redo logs would restore the copies that the script removes. */
+  @Override
+  boolean isAdopted() {
+    return true;
+  }
+
   @Override
   Settings createSettings() {
-    // From level 3, backups would restore the copies that the script removes.
     return super.createSettings()
-        .with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2")
         .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, GRACE_PERIOD.toSeconds() + "s");
   }
 
