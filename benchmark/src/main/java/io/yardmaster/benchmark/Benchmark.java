@@ -24,9 +24,7 @@ import io.yardmaster.testing.history.CheckResult;
 import io.yardmaster.testing.history.Violation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -43,8 +41,6 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 /** Prepares the tables once, and then measures and checks each run on them. */
 final class Benchmark implements AutoCloseable {
   private static final int PROGRESS_INTERVAL_SECONDS = 10;
-  private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
-  private static final int MAX_PRINTED_ERROR_COUNT = 8;
   private static final int MAX_CARRIER_THREAD_COUNT = 8;
   private static final long MIN_FREE_DISK_BYTES = 4L << 30;
   private static final Duration DISK_SPACE_TIMEOUT = Duration.ofMinutes(2);
@@ -78,12 +74,7 @@ final class Benchmark implements AutoCloseable {
 
   /** Prints one JSON line per run, and returns the number of violations. */
   int runAll() throws IOException {
-    Roofline roofline =
-        Roofline.measure(
-            deployment instanceof Deployment.Local local
-                ? local.cluster().getDirectory().path()
-                : Path.of(System.getProperty("java.io.tmpdir")),
-            nodes.getFirst());
+    Roofline roofline = Roofline.measure(deployment.getDiskDirectory(), nodes.getFirst());
     prepareTables();
     int violationCount = 0;
     List<Scenario> scenarios = new ArrayList<>(options.scenarios);
@@ -169,7 +160,7 @@ final class Benchmark implements AutoCloseable {
   }
 
   /** With a carrier for every core, nearly every request would wake an idle one. */
-  private static void limitCarrierThreads() {
+  static void limitCarrierThreads() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
         .setParallelism(Math.min(coreCount, MAX_CARRIER_THREAD_COUNT));
@@ -182,7 +173,7 @@ final class Benchmark implements AutoCloseable {
         Stream.of(MemberKind.values()).flatMap(kind -> local.listProcesses(kind).stream()).toList();
     report.putSection("query_costs", QueryCosts.measure(driver, new ResourceMeter(() -> members)));
     int violationCount = checkAnswers(report, List.of());
-    printReport(report);
+    report.printJson(outputFile);
     return violationCount;
   }
 
@@ -213,7 +204,7 @@ final class Benchmark implements AutoCloseable {
         checkAnswers(report, script.verifyNodes(report, !options.skipsReplicaAudit));
     report.putFileSection("timeline", timeline.seconds());
     report.putFileSection("coordinator_timeline", timeline.coordinatorSamples());
-    printReport(report);
+    report.printJson(outputFile);
     return violationCount;
   }
 
@@ -221,40 +212,21 @@ final class Benchmark implements AutoCloseable {
   private int checkAnswers(Report report, List<Violation> nodeViolations) {
     Progress.print("Checking the history");
     CheckResult check = new CheckResult(0, 0, nodeViolations).plus(driver.checkHistory());
-    check.violations().stream()
-        .limit(MAX_PRINTED_VIOLATION_COUNT)
-        .forEach(violation -> Progress.print(violation.toString()));
-    report.putSection("answers_verified", check.verifiedCount());
-    report.putSection("answers_undecided", check.undecidedCount());
-    report.putSection("violations", check.violations().size());
-    if (!check.violations().isEmpty()) {
-      report.putFileSection("violation_details", check.violations());
-    }
+    Progress.printViolations(check);
+    report.putCheck(check);
     return check.violations().size();
-  }
-
-  private void printReport(Report report) throws IOException {
-    System.out.println(report.formatJson());
-    if (outputFile.isPresent()) {
-
-      Files.writeString(
-          outputFile.get(),
-          report.formatFileJson() + "\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND);
-    }
   }
 
   private Timeline measureTraffic(ScenarioScript script, TrafficShape shape, Report report) {
     CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
     CopyMeter copyMeter = new CopyMeter(nodes);
-    Map<String, ResourceMeter> meters = startResourceMeters();
+    Map<String, ResourceMeter> meters = deployment.startResourceMeters();
     try (NodeMonitor monitor = new NodeMonitor(nodes);
         CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(deployment.coordinators());
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       Traffic traffic = driver.startTraffic(shape);
       timer.scheduleAtFixedRate(
-          () -> printProgress(traffic, monitor),
+          () -> Progress.printCounts(traffic.getLoads(), traffic.getQueries(), monitor),
           PROGRESS_INTERVAL_SECONDS,
           PROGRESS_INTERVAL_SECONDS,
           TimeUnit.SECONDS);
@@ -281,33 +253,7 @@ final class Benchmark implements AutoCloseable {
     }
   }
 
-  private Map<String, ResourceMeter> startResourceMeters() {
-    Map<String, ResourceMeter> meters = new TreeMap<>();
-    meters.put("driver", new ResourceMeter(() -> List.of(ProcessHandle.current())));
-    if (deployment instanceof Deployment.Local local) {
-      meters.put(
-          "coordinators", new ResourceMeter(() -> local.listProcesses(MemberKind.COORDINATOR)));
-      meters.put("nodes", new ResourceMeter(() -> local.listProcesses(MemberKind.STORAGE_NODE)));
-    }
-    return meters;
-  }
-
-  private static void printProgress(Traffic traffic, NodeMonitor monitor) {
-    Progress.print(
-        "%d loads (%d refusals), %d queries (%d refusals), highest rowset_count %d"
-            .formatted(
-                traffic.getLoads().getFinishedCount(),
-                traffic.getLoads().getRefusalCount(),
-                traffic.getQueries().getFinishedCount(),
-                traffic.getQueries().getRefusalCount(),
-                monitor.getSamples().getLast().highestRowsetCount()));
-  }
-
   private static void printErrors(TrafficResult result) {
-    Stream.of(result.loads(), result.queries(), result.neighbors())
-        .flatMap(log -> log.getErrorKinds().stream().limit(MAX_PRINTED_ERROR_COUNT))
-        .forEach(
-            kind ->
-                Progress.print("%d refusals like: %.400s".formatted(kind.count(), kind.example())));
+    Progress.printErrors(List.of(result.loads(), result.queries(), result.neighbors()));
   }
 }

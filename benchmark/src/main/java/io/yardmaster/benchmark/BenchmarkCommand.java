@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
     name = "benchmark",
     sortOptions = false,
     abbreviateSynopsis = true,
+    subcommands = ProductionCommand.class,
     description =
         "Sends labeled loads and dashboard queries, optionally under faults, and checks every answer. Prints one JSON line per run.")
 public final class BenchmarkCommand implements Subcommand {

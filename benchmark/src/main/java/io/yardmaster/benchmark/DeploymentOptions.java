@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark;
 
+import io.yardmaster.benchmark.ClusterRequirements.MemberDefaults;
 import io.yardmaster.cli.MemberOptions;
 import io.yardmaster.cli.cluster.ClusterDirectory;
 import io.yardmaster.cli.cluster.ClusterSpec;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,24 +81,45 @@ final class DeploymentOptions {
 
   @Mixin MemberOptions members = new MemberOptions();
 
+  boolean isRemote() {
+    return !mysqlAddresses.isEmpty();
+  }
+
   Deployment openDeployment(WorkloadOptions workload) throws IOException {
-    WorkloadOptions.require(
-        mysqlAddresses.size() == httpAddresses.size(),
-        "--mysql and --http must list the same coordinators");
-    if (mysqlAddresses.isEmpty()) {
-      return startCluster(workload);
-    }
     List<Scenario> unsupported =
         workload.scenarios.stream().filter(Scenario::needsOwnCluster).toList();
     WorkloadOptions.require(
-        unsupported.isEmpty(),
+        !isRemote() || unsupported.isEmpty(),
         "The scenarios " + unsupported + " cannot run against given addresses");
     WorkloadOptions.require(
-        build.isEmpty()
-            && coordinatorCoreCount.isEmpty()
-            && !savesDiskSpace
-            && !workload.drawsShape,
-        "--build, --coordinator-cores, --low-disk-preload and --drawn-shape cannot be used with given addresses");
+        !isRemote() || !workload.drawsShape, "--drawn-shape cannot be used with given addresses");
+    Scenario scenario = workload.scenarios.getFirst();
+    WorkloadOptions.require(
+        build.isEmpty() || scenario != Scenario.RANDOM_FAULTS,
+        "random-faults needs proxies between the members, so it cannot be used with --build");
+    WorkloadOptions.require(
+        coordinatorCoreCount.isEmpty()
+            || workload.scenarios.stream().noneMatch(Scenario::restartsCoordinators),
+        "--coordinator-cores cannot be used with a scenario that restarts coordinators");
+    return openDeployment(
+        new ClusterRequirements(
+            new MemberDefaults(workload.getCoordinatorSettings(), List.of()),
+            new MemberDefaults(scenario.getNodeSettings(), List.of()),
+            workload.getNodeCount(),
+            scenario == Scenario.RANDOM_FAULTS,
+            0));
+  }
+
+  Deployment openDeployment(ClusterRequirements requirements) throws IOException {
+    WorkloadOptions.require(
+        mysqlAddresses.size() == httpAddresses.size(),
+        "--mysql and --http must list the same coordinators");
+    if (!isRemote()) {
+      return startCluster(requirements);
+    }
+    WorkloadOptions.require(
+        build.isEmpty() && coordinatorCoreCount.isEmpty() && !savesDiskSpace,
+        "--build, --coordinator-cores and --low-disk-preload cannot be used with given addresses");
     return connectToCluster();
   }
 
@@ -120,36 +141,28 @@ final class DeploymentOptions {
             .toList());
   }
 
-  private Deployment startCluster(WorkloadOptions workload) {
-    Scenario scenario = workload.scenarios.getFirst();
-    WorkloadOptions.require(
-        build.isEmpty() || scenario != Scenario.RANDOM_FAULTS,
-        "random-faults needs proxies between the members, so it cannot be used with --build");
-    WorkloadOptions.require(
-        coordinatorCoreCount.isEmpty()
-            || workload.scenarios.stream().noneMatch(Scenario::restartsCoordinators),
-        "--coordinator-cores cannot be used with a scenario that restarts coordinators");
-    int portCount = PortPlan.countPorts(workload.getNodeCount());
-    int proxyOffset = scenario == Scenario.RANDOM_FAULTS ? portCount : 0;
+  private Deployment startCluster(ClusterRequirements requirements) {
+    int portCount = PortPlan.countPorts(requirements.nodeCount());
+    int proxyOffset = requirements.hasFaultyNetwork() ? portCount : 0;
     PortReservation reservation =
         PortReservation.reservePorts(
-            members.findPortPlan().isPresent() ? 0 : portCount + proxyOffset);
+            members.findPortPlan().isPresent()
+                ? 0
+                : portCount + proxyOffset + requirements.extraPortCount());
     PortPlan ports =
         members
             .findPortPlan()
             .orElse(PortPlan.fromBasePort(reservation.getBasePort()))
             .withProxyOffset(proxyOffset);
-    ClusterSpec requestedSpec =
-        members.createSpec(workload.getNodeCount(), scenario.getNodeSettings(), ports);
+    ClusterSpec requestedSpec = members.createSpec(requirements.nodeCount(), Map.of(), ports);
+    MemberGroup nodes = requirements.nodes().overrideWith(requestedSpec.nodes());
     Optional<PreloadRetention> retention =
-        savesDiskSpace
-            ? Optional.of(new PreloadRetention(requestedSpec.nodes()))
-            : Optional.empty();
+        savesDiskSpace ? Optional.of(new PreloadRetention(nodes)) : Optional.empty();
     ClusterSpec spec =
         new ClusterSpec(
-            configureCoordinators(workload, requestedSpec.coordinators()),
+            limitProcessors(requirements.coordinators().overrideWith(requestedSpec.coordinators())),
             requestedSpec.observerCount(),
-            retention.map(PreloadRetention::createPreloadGroup).orElse(requestedSpec.nodes()),
+            retention.map(PreloadRetention::createPreloadGroup).orElse(nodes),
             ports);
     Optional<CpuAffinity> affinity =
         coordinatorCoreCount.map(
@@ -162,7 +175,7 @@ final class DeploymentOptions {
         directory.orElseGet(() -> Directories.createTemporaryDirectory("yardmaster-benchmark-"));
     Progress.print(
         "Starting %d storage nodes and the coordinators in %s"
-            .formatted(workload.getNodeCount(), path));
+            .formatted(requirements.nodeCount(), path));
     LocalCluster cluster =
         new LocalCluster(
             build.isPresent()
@@ -177,14 +190,11 @@ final class DeploymentOptions {
     return deployment;
   }
 
-  /** The settings and JVM options on the command line override those of {@code workload}. */
-  private MemberGroup configureCoordinators(WorkloadOptions workload, MemberGroup requested) {
-    Map<String, String> settings = new TreeMap<>(workload.getCoordinatorSettings());
-    settings.putAll(requested.settings());
+  private MemberGroup limitProcessors(MemberGroup requested) {
     List<String> jvmOptions = new ArrayList<>();
     coordinatorCoreCount.ifPresent(
         coreCount -> jvmOptions.add("-XX:ActiveProcessorCount=" + coreCount));
     jvmOptions.addAll(requested.jvmOptions());
-    return new MemberGroup(requested.count(), settings, jvmOptions);
+    return new MemberGroup(requested.count(), requested.settings(), jvmOptions);
   }
 }

@@ -5,10 +5,8 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberGroup;
 import io.yardmaster.cli.cluster.MemberProcess;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -31,12 +29,8 @@ record PreloadRetention(MemberGroup nodes) {
     Progress.print("Restarting the nodes with their usual " + SETTING_NAME);
     MemberProcess.terminateAll(cluster.getNodes().stream().map(cluster::getProcess).toList());
     for (Member node : cluster.getNodes()) {
-      List<String> lines = new ArrayList<>(Files.readAllLines(node.configFile()));
-      lines.removeIf(line -> line.startsWith(SETTING_NAME));
-      if (nodes.settings().containsKey(SETTING_NAME)) {
-        lines.add(SETTING_NAME + "=" + nodes.settings().get(SETTING_NAME));
-      }
-      Files.write(node.configFile(), lines);
+      NodeSettings.replaceSetting(
+          node, SETTING_NAME, Optional.ofNullable(nodes.settings().get(SETTING_NAME)));
     }
     cluster.start();
   }

@@ -1,10 +1,17 @@
 package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.DriverClock;
+import io.yardmaster.benchmark.driver.RequestLog;
+import io.yardmaster.benchmark.report.NodeMonitor;
+import io.yardmaster.testing.history.CheckResult;
+import java.util.List;
 import java.util.Locale;
 
 /** Prints to standard error, with the times that violations quote and the time of day for logs. */
 final class Progress {
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
+  private static final int MAX_PRINTED_ERROR_COUNT = 8;
+
   private Progress() {}
 
   static void print(String message) {
@@ -14,5 +21,28 @@ final class Progress {
         System.currentTimeMillis(),
         DriverClock.readNanos() / 1e9,
         message);
+  }
+
+  static void printCounts(RequestLog loads, RequestLog queries, NodeMonitor monitor) {
+    print(
+        "%d loads (%d refusals), %d queries (%d refusals), highest rowset_count %d"
+            .formatted(
+                loads.getFinishedCount(),
+                loads.getRefusalCount(),
+                queries.getFinishedCount(),
+                queries.getRefusalCount(),
+                monitor.getSamples().getLast().highestRowsetCount()));
+  }
+
+  static void printErrors(List<RequestLog> logs) {
+    logs.stream()
+        .flatMap(log -> log.getErrorKinds().stream().limit(MAX_PRINTED_ERROR_COUNT))
+        .forEach(kind -> print("%d refusals like: %.400s".formatted(kind.count(), kind.example())));
+  }
+
+  static void printViolations(CheckResult check) {
+    check.violations().stream()
+        .limit(MAX_PRINTED_VIOLATION_COUNT)
+        .forEach(violation -> print(violation.toString()));
   }
 }

@@ -36,7 +36,7 @@ record BackgroundReader(
       try (Connection connection = coordinator.openConnection()) {
         repeatQueries(connection);
       } catch (SQLException e) {
-        QuerySender.recordFailure(log, job.name(), e);
+        QueryConnections.recordFailure(log, job.name(), e);
       }
     } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, PAUSE));
   }

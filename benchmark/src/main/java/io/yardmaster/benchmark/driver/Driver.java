@@ -120,7 +120,7 @@ public final class Driver implements AutoCloseable {
   }
 
   public void openConnections(int connectionCount) {
-    querySender.openConnections(trafficClients, connectionCount);
+    querySender.getConnections().openConnections(trafficClients, connectionCount);
   }
 
   /**
@@ -128,7 +128,7 @@ public final class Driver implements AutoCloseable {
    * connections of all other coordinators return to them.
    */
   public void setExcludedCoordinators(Set<String> mysqlAddresses) {
-    querySender.setExcludedAddresses(mysqlAddresses);
+    querySender.getConnections().setExcludedAddresses(mysqlAddresses);
   }
 
   /** Returns each kind of panel once, for today's partition of the hottest table. */
@@ -177,7 +177,7 @@ public final class Driver implements AutoCloseable {
   public CheckResult checkHistory() {
     drainRequests(PRELOAD_TIMEOUT);
     // Abandoned queries of an overloaded run would delay the audit and the next run.
-    Polling.waitUntil(PRELOAD_TIMEOUT, () -> !querySender.hasBusyConnections());
+    Polling.waitUntil(PRELOAD_TIMEOUT, () -> !querySender.getConnections().hasBusyConnections());
     runConcurrently(abandonedLoads, load -> history.recordLoad(resolveOutcome(load)));
     abandonedLoads.clear();
     RequestLog log = new RequestLog();
@@ -205,14 +205,16 @@ public final class Driver implements AutoCloseable {
 
   @Override
   public void close() {
-    querySender.close();
+    querySender.getConnections().close();
     loadSender.close();
   }
 
   void drainRequests(Duration timeout) {
-    if (!Polling.waitUntil(timeout, () -> loadSender.isIdle() && querySender.isIdle())) {
-      loadSender.abandonLoads();
-      querySender.abandonQueries();
+    if (!Polling.waitUntil(
+        timeout,
+        () -> loadSender.getDeliveries().isIdle() && querySender.getConnections().isIdle())) {
+      loadSender.getDeliveries().abandonLoads();
+      querySender.getConnections().abandonQueries();
     }
   }
 

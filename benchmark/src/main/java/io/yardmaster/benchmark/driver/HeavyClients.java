@@ -42,7 +42,7 @@ final class HeavyClients {
       log.recordTiming(new RequestLog.Timing(startNanos, DriverClock.readNanos(), ""));
       return true;
     } catch (SQLException e) {
-      QuerySender.recordFailure(log, database.heavyCase().toString(), e);
+      QueryConnections.recordFailure(log, database.heavyCase().toString(), e);
     } catch (HeavyRequest.LoadRefusedException e) {
       log.recordRefusal(database.heavyCase() + ": " + e.getMessage());
     } catch (IOException | ClusterException _) {

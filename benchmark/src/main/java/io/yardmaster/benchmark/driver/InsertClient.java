@@ -31,8 +31,8 @@ final class InsertClient implements AutoCloseable {
     this.database = database;
   }
 
-  LoadClient bindToEventLoop(Executor eventLoop) {
-    return (load, callback) ->
+  LoadClient bindLoad(Load load, Executor eventLoop) {
+    return callback ->
         CompletableFuture.supplyAsync(() -> sendLoad(load), Thread::startVirtualThread)
             .thenAcceptAsync(callback, eventLoop);
   }

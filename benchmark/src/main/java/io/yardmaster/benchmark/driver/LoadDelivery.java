@@ -1,13 +1,13 @@
 package io.yardmaster.benchmark.driver;
 
 import io.netty.channel.EventLoop;
-import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.testing.history.LoadRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -16,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one label until it is visible. An attempt that stays unanswered for a second is repeated on
- * the next coordinator while it remains open, and a refused one is repeated with exponential
- * backoff. Confined to one event loop.
+ * Sends one label until it is visible. An attempt that stays unanswered for the retry timeout is
+ * repeated on the next coordinator while it remains open, and a refused one is repeated with
+ * exponential backoff. Confined to one event loop.
  */
 final class LoadDelivery {
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -30,10 +30,9 @@ final class LoadDelivery {
     void onFinished(long visibleNanos);
 
     /** Called once, after {@link #onFinished}, when no attempt is open or planned any more. */
-    void onSettled(LoadDelivery delivery, LoadRecord record);
+    void onSettled(LoadDelivery delivery, LoadOutcome outcome);
   }
 
-  private final Load load;
   private final EventLoop eventLoop;
   private final List<LoadClient> clients;
   private final long retryTimeoutMillis;
@@ -45,6 +44,7 @@ final class LoadDelivery {
   private final LongArrayList effectiveAttemptNanos = new LongArrayList(1);
 
   private final Set<Long> transactionIds = new HashSet<>(2);
+  private Map<String, Long> microsByPhase = Map.of();
   private @Nullable Future<?> retryTimer;
   private int nextClientIndex;
   private int retryCount;
@@ -53,13 +53,11 @@ final class LoadDelivery {
   private boolean settled;
 
   LoadDelivery(
-      Load load,
       EventLoop eventLoop,
       List<LoadClient> clients,
       Duration retryTimeout,
       RequestLog log,
       Listener listener) {
-    this.load = load;
     this.eventLoop = eventLoop;
     this.clients = clients;
     retryTimeoutMillis = retryTimeout.toMillis();
@@ -111,8 +109,7 @@ final class LoadDelivery {
     effectiveAttemptNanos.add(sentNanos);
     clients
         .get(clientIndex)
-        .sendLoad(
-            load,
+        .sendAttempt(
             reply -> {
               openAttempts.clear(clientIndex);
               if (!settled) {
@@ -126,7 +123,8 @@ final class LoadDelivery {
     switch (reply.outcome()) {
       case SUCCESS -> {
         transactionIds.add(reply.transactionId());
-        log.recordPhases(reply.microsByPhase());
+        microsByPhase = reply.microsByPhase();
+        log.recordPhases(microsByPhase);
         markVisible();
       }
       case FINISHED -> markVisible();
@@ -185,13 +183,6 @@ final class LoadDelivery {
     long sentNanos =
         effectiveAttemptNanos.isEmpty() ? LoadRecord.NEVER : effectiveAttemptNanos.getLong(0);
     listener.onSettled(
-        this,
-        new LoadRecord(
-            load.table().name(),
-            load.label(),
-            load.changes(),
-            sentNanos,
-            visibleNanos,
-            Set.copyOf(transactionIds)));
+        this, new LoadOutcome(sentNanos, visibleNanos, Set.copyOf(transactionIds), microsByPhase));
   }
 }

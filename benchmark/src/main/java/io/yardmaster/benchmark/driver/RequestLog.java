@@ -49,7 +49,7 @@ public final class RequestLog {
   private long connectionFailureCount;
   private final LongAdder rowCount = new LongAdder();
 
-  RequestLog() {
+  public RequestLog() {
     this(Optional.empty());
   }
 
@@ -74,13 +74,13 @@ public final class RequestLog {
                 > 0);
   }
 
-  synchronized void recordTiming(Timing timing) {
+  public synchronized void recordTiming(Timing timing) {
     timings.add(timing);
     parent.ifPresent(log -> log.recordTiming(timing));
   }
 
   /** Records the times that a coordinator reported for the phases of one request. */
-  synchronized void recordPhases(Map<String, Long> phaseMicros) {
+  public synchronized void recordPhases(Map<String, Long> phaseMicros) {
     phaseMicros.forEach(
         (phase, micros) ->
             microsByPhase.computeIfAbsent(phase, _ -> new Histogram(3)).recordValue(micros));
@@ -91,7 +91,7 @@ public final class RequestLog {
   }
 
   /** Counts rows that became visible, or that a background reader received. */
-  void recordRows(long count) {
+  public void recordRows(long count) {
     rowCount.add(count);
   }
 

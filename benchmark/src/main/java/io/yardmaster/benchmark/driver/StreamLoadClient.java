@@ -30,10 +30,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.FutureListener;
-import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -51,6 +51,8 @@ final class StreamLoadClient {
   private static final int SLOW_BODY_PIECE_COUNT = 10;
   private static final AttributeKey<@Nullable Consumer<LoadReply>> CALLBACK =
       AttributeKey.valueOf("callback");
+  private static final AttributeKey<Boolean> HAS_UNSENT_PIECES =
+      AttributeKey.valueOf("hasUnsentPieces");
 
   private final CoordinatorClient coordinator;
   private final String database;
@@ -95,24 +97,23 @@ final class StreamLoadClient {
             MAX_CONNECTION_COUNT);
   }
 
-  /** Like {@link LoadClient#sendLoad}. */
-  void sendLoad(Load load, LoadTransport transport, Consumer<LoadReply> callback) {
+  /** Like {@link LoadClient#sendAttempt}. */
+  void sendLoad(StreamLoad load, LoadTransport transport, Consumer<LoadReply> callback) {
     if (transport == LoadTransport.COMMIT) {
       sendCommit(load.label(), callback);
       return;
     }
-    HttpRequest request = createRequest(load.table().name() + "/_stream_load", load.label());
+    HttpRequest request = createRequest(load.table() + "/_stream_load", load.label());
     HttpHeaders headers = request.headers();
-    load.format().getHeaders().forEach(headers::add);
+    load.headers().forEach(headers::add);
     switch (transport) {
-      case NAMED_COLUMNS -> headers.add("columns", load.table().formatColumnNames());
       case CONNECTION_PER_LOAD -> HttpUtil.setKeepAlive(request, false);
       case TWO_PHASE, PRECOMMIT -> headers.add("two_phase_commit", "true");
-      case KEEP_ALIVE, SLOW_BODY, COMMIT, PRELOAD, INSERT -> {}
+      case KEEP_ALIVE, NAMED_COLUMNS, SLOW_BODY, COMMIT, PRELOAD, INSERT -> {}
     }
     sendRequest(
-        channel -> writeRequest(channel, request, load.body(), transport.getSendDuration()),
-        transport.getReplyTimeout(),
+        channel -> writeRequest(channel, request, load.body(), load.sendDuration()),
+        load.replyTimeout(),
         reply -> {
           if (transport == LoadTransport.TWO_PHASE) {
             sendSecondPhase(load.label(), reply, callback);
@@ -149,7 +150,7 @@ final class StreamLoadClient {
     HttpRequest request = createRequest("_stream_load_2pc", label);
     request.headers().add("txn_operation", "commit");
     sendRequest(
-        channel -> writeRequest(channel, request, new byte[0], Duration.ZERO),
+        channel -> writeRequest(channel, request, ByteBuffer.allocate(0), Duration.ZERO),
         LoadTransport.COMMIT.getReplyTimeout(),
         callback);
   }
@@ -199,15 +200,16 @@ final class StreamLoadClient {
   }
 
   private static void writeRequest(
-      Channel channel, HttpRequest request, byte[] body, Duration sendDuration) {
+      Channel channel, HttpRequest request, ByteBuffer body, Duration sendDuration) {
     if (sendDuration.isZero()) {
-      HttpUtil.setContentLength(request, body.length);
+      HttpUtil.setContentLength(request, body.remaining());
       channel.write(request);
       channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));
       return;
     }
     HttpUtil.setTransferEncodingChunked(request, true);
     channel.writeAndFlush(request);
+    channel.attr(HAS_UNSENT_PIECES).set(true);
     ByteBuf unsentBytes = Unpooled.wrappedBuffer(body);
     for (int piece = 1; piece <= SLOW_BODY_PIECE_COUNT; piece++) {
       ByteBuf bytes =
@@ -220,7 +222,10 @@ final class StreamLoadClient {
       channel
           .eventLoop()
           .schedule(
-              () -> channel.writeAndFlush(content),
+              () -> {
+                channel.attr(HAS_UNSENT_PIECES).set(!(content instanceof DefaultLastHttpContent));
+                channel.writeAndFlush(content);
+              },
               sendDuration.toNanos() * piece / SLOW_BODY_PIECE_COUNT,
               TimeUnit.NANOSECONDS);
     }
@@ -244,7 +249,9 @@ final class StreamLoadClient {
       if (response.status().equals(HttpResponseStatus.CONTINUE)) {
         return;
       }
-      if (!HttpUtil.isKeepAlive(response)) {
+      // After an early refusal, the remaining pieces would interleave with the next request.
+      if (!HttpUtil.isKeepAlive(response)
+          || Boolean.TRUE.equals(context.channel().attr(HAS_UNSENT_PIECES).get())) {
         context.close();
       }
       completeRequest(

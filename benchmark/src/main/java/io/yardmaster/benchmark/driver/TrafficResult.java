@@ -1,5 +1,7 @@
 package io.yardmaster.benchmark.driver;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -14,10 +16,20 @@ public record TrafficResult(
     RequestLog queries,
     RequestLog neighbors,
     Histogram lagMicros) {
-  static final String PANELS = "panels";
+  public static final String PANELS = "panels";
 
   public RequestLog getPanels() {
     return queries.getPart(PANELS);
+  }
+
+  /** Returns the logs of the loads, of the queries and of each kind of request, by field name. */
+  public Map<String, RequestLog> listLogs() {
+    Map<String, RequestLog> logs = new LinkedHashMap<>();
+    logs.put("loads", loads);
+    logs.put("queries", queries);
+    logs.putAll(queries.getParts());
+    logs.putAll(neighbors.getParts());
+    return logs;
   }
 
   public double durationSeconds() {

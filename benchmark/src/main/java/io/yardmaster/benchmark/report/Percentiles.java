@@ -8,14 +8,14 @@ import org.HdrHistogram.Histogram;
 
 /** Nearest-rank percentiles in milliseconds. A request that never succeeded counts as infinite. */
 public record Percentiles(double p50, double p99, double p999, double max) {
-  static Percentiles ofTimings(List<RequestLog.Timing> timings) {
+  public static Percentiles ofTimings(List<RequestLog.Timing> timings) {
     double[] sorted =
         timings.stream().mapToDouble(RequestLog.Timing::latencyMillis).sorted().toArray();
     return ofQuantiles(
         quantile -> sorted.length == 0 ? 0 : sorted[(int) Math.ceil(quantile * sorted.length) - 1]);
   }
 
-  static Percentiles ofMicros(Histogram histogram) {
+  public static Percentiles ofMicros(Histogram histogram) {
     return ofQuantiles(quantile -> histogram.getValueAtPercentile(100 * quantile) / 1000.0);
   }
 

@@ -12,15 +12,21 @@ import com.google.common.collect.Maps;
 import io.yardmaster.benchmark.driver.RequestLog;
 import io.yardmaster.benchmark.driver.RequestLog.Timing;
 import io.yardmaster.benchmark.driver.TrafficResult;
+import io.yardmaster.testing.history.CheckResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The JSON line of a run: sections in the order in which they were added. Not thread-safe. */
 public final class Report {
@@ -76,6 +82,48 @@ public final class Report {
     putFailover(traffic, failedCoordinators);
     putSection("rowsets", rowsets);
     putSection("driver_lag_ms", Percentiles.ofMicros(traffic.lagMicros()));
+  }
+
+  /** Removes the section {@code oldName}, and adds one. */
+  public void replaceSection(String oldName, String name, Object value) {
+    sections.remove(oldName);
+    putSection(name, value);
+  }
+
+  public void putCheck(CheckResult check) {
+    putSection("answers_verified", check.verifiedCount());
+    putSection("answers_undecided", check.undecidedCount());
+    putSection("violations", check.violations().size());
+    if (!check.violations().isEmpty()) {
+      putFileSection("violation_details", check.violations());
+    }
+  }
+
+  /** Adds the number of requests by latency, rounded up to 1 ms, which add up across drivers. */
+  public void putLatencyCounts(TrafficResult traffic) {
+    putFileSection(
+        "latency_counts",
+        Maps.transformValues(
+            traffic.listLogs(),
+            log ->
+                log.getTimings().stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            timing -> Math.ceil(timing.latencyMillis()),
+                            TreeMap::new,
+                            Collectors.counting()))));
+  }
+
+  /** Prints the line, and appends it with its file sections to {@code outputFile}. */
+  public void printJson(Optional<Path> outputFile) throws IOException {
+    System.out.println(formatJson());
+    if (outputFile.isPresent()) {
+      Files.writeString(
+          outputFile.get(),
+          formatFileJson() + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    }
   }
 
   public void putFootprints(Map<String, List<CoordinatorMonitor.Sample>> samples) {

@@ -4,21 +4,30 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** A Zipf distribution over the ranks 0 to {@code size - 1}. Immutable. */
-final class Zipf {
+public final class Zipf {
   private final double[] cumulativeWeights;
 
-  Zipf(int size, double exponent) {
+  public Zipf(int size, double exponent) {
     cumulativeWeights = new double[size];
     Arrays.setAll(cumulativeWeights, rank -> Math.pow(rank + 1, -exponent));
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
   }
 
-  int drawRank(RandomGenerator random) {
-    int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(getTotalWeight()));
+  public int drawRank(RandomGenerator random) {
+    return findRankOfWeight(random.nextDouble(getTotalWeight()));
+  }
+
+  /** Returns the rank at {@code quantile}, which is at least 0 and below 1. */
+  public int findRank(double quantile) {
+    return findRankOfWeight(quantile * getTotalWeight());
+  }
+
+  private int findRankOfWeight(double cumulativeWeight) {
+    int index = Arrays.binarySearch(cumulativeWeights, cumulativeWeight);
     return index < 0 ? -index - 1 : index;
   }
 
-  double getProbability(int rank) {
+  public double getProbability(int rank) {
     return (cumulativeWeights[rank] - (rank == 0 ? 0 : cumulativeWeights[rank - 1]))
         / getTotalWeight();
   }

@@ -1,0 +1,400 @@
+package io.yardmaster.benchmark;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
+import io.yardmaster.benchmark.driver.DriverClock;
+import io.yardmaster.benchmark.driver.TrafficResult;
+import io.yardmaster.benchmark.production.check.DatasetHistory;
+import io.yardmaster.benchmark.production.data.DataClock;
+import io.yardmaster.benchmark.production.data.Dataset;
+import io.yardmaster.benchmark.production.data.Domains;
+import io.yardmaster.benchmark.production.data.FactTable;
+import io.yardmaster.benchmark.production.data.PlannedLoad;
+import io.yardmaster.benchmark.production.query.TrackingQueries;
+import io.yardmaster.benchmark.production.traffic.BodyEncoders;
+import io.yardmaster.benchmark.production.traffic.FinalAudit;
+import io.yardmaster.benchmark.production.traffic.LoadStream;
+import io.yardmaster.benchmark.production.traffic.LoadTraffic;
+import io.yardmaster.benchmark.production.traffic.QueryStream;
+import io.yardmaster.benchmark.production.traffic.QueryTraffic;
+import io.yardmaster.benchmark.production.traffic.Schedule;
+import io.yardmaster.benchmark.production.traffic.Workload;
+import io.yardmaster.benchmark.report.CacheCounters;
+import io.yardmaster.benchmark.report.CoordinatorMonitor;
+import io.yardmaster.benchmark.report.LoadVolume;
+import io.yardmaster.benchmark.report.NodeMonitor;
+import io.yardmaster.benchmark.report.Percentiles;
+import io.yardmaster.benchmark.report.Report;
+import io.yardmaster.benchmark.report.RequestSummary;
+import io.yardmaster.benchmark.report.ResourceMeter;
+import io.yardmaster.benchmark.report.Roofline;
+import io.yardmaster.benchmark.report.TimeMeter;
+import io.yardmaster.benchmark.report.Timeline;
+import io.yardmaster.cli.cluster.ClusterException;
+import io.yardmaster.cli.cluster.MemberKind;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.history.CheckResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+
+/** One run of production traffic: creates and preloads the tables, measures, audits and checks. */
+final class ProductionBenchmark implements AutoCloseable {
+  private static final long PROGRESS_INTERVAL_NANOS = 10_000_000_000L;
+  private static final long MIN_FREE_DISK_BYTES = 1L << 30;
+  private static final double CONNECTIONS_PER_QUERY_RATE = 2.5;
+  private static final int MAX_DEFAULT_CONNECTION_COUNT = 1500;
+  private static final int MIN_STREAM_CONNECTION_COUNT = 6;
+  private static final int TABLE_CREATION_CONCURRENCY = 4;
+  private static final double MAX_UNDECIDED_SHARE = 0.001;
+
+  private final ProductionOptions options;
+  private final Deployment deployment;
+  private final List<NodeProbe> nodes;
+  private final Domains domains;
+  private final List<Workload> workloads;
+
+  /** Of the datasets that this driver owns. */
+  private final Map<Dataset, DatasetHistory> histories = new LinkedHashMap<>();
+
+  private final LoadTraffic loads;
+  private final QueryTraffic queries;
+  private final Report report = new Report();
+
+  ProductionBenchmark(ProductionOptions options, Deployment deployment) {
+    this.options = options;
+    this.deployment = deployment;
+    nodes = deployment.nodes();
+    domains =
+        new Domains(
+            new DataClock(Instant.now(), DriverClock.readNanos()), options.getCustomerCount());
+    BodyEncoders encoders = new BodyEncoders();
+    workloads = options.createWorkloads(domains, encoders);
+    selectOwnDatasets().forEach(dataset -> histories.put(dataset, new DatasetHistory(dataset)));
+    loads =
+        new LoadTraffic(
+            deployment.coordinators(),
+            options.database,
+            histories,
+            encoders,
+            Duration.ofSeconds(options.retrySeconds));
+    queries = new QueryTraffic(deployment.coordinators(), options.database, histories);
+  }
+
+  void prepareTables() {
+    List<FactTable> tables =
+        histories.keySet().stream().flatMap(dataset -> dataset.getTables().stream()).toList();
+    int tabletCount = tables.stream().mapToInt(FactTable::getTabletCount).sum();
+    report.putSection("profile", "production");
+    report.putSection("scenario", options.scenario.toString());
+    report.putSection("scale", options.getScale());
+    report.putSection("seed", options.seed);
+    report.putSection("coordinators", deployment.coordinators().size());
+    report.putSection("nodes", nodes.size());
+    report.putSection("node_delay_ms", options.nodeDelayMillis);
+    report.putSection("tables", tables.size());
+    report.putSection("tablets", tabletCount);
+    report.putSection(
+        "roofline", Roofline.measure(deployment.getDiskDirectory(), nodes.getFirst()));
+    Progress.print("Creating %d tables with %d tablets".formatted(tables.size(), tabletCount));
+    createTables(tables);
+    Map<Dataset, List<PlannedLoad>> preload = new LinkedHashMap<>();
+    for (Workload workload : workloads) {
+      workload.getBytesPerSecondByDataset().keySet().stream()
+          .filter(histories::containsKey)
+          .forEach(dataset -> preload.put(dataset, workload.planPreload(dataset)));
+    }
+    Progress.print(
+        "Preloading %d rows"
+            .formatted(
+                preload.values().stream()
+                    .flatMap(List::stream)
+                    .mapToLong(PlannedLoad::countRows)
+                    .sum()));
+    loads.preloadRows(preload);
+  }
+
+  /** Prints the report, and returns the reasons for which the run has failed. */
+  List<String> measureTraffic(Optional<Path> outputFile) throws IOException {
+    List<LoadStream> loadStreams =
+        workloads.stream()
+            .flatMap(workload -> workload.listLoadStreams().stream())
+            .filter(stream -> stream.loadsPerSecond() > 0)
+            .toList();
+    List<QueryStream> queryStreams =
+        workloads.stream()
+            .flatMap(workload -> workload.listQueryStreams().stream())
+            .filter(stream -> stream.queriesPerSecond() > 0)
+            .toList();
+    openConnections(queryStreams);
+    Schedule schedule = createSchedule(loadStreams);
+    SplittableRandom seeds = new SplittableRandom(options.seed);
+    List<CompletableFuture<Void>> generators = new ArrayList<>();
+    for (LoadStream stream : loadStreams) {
+      SplittableRandom random = seeds.split();
+      generators.add(startGenerator(() -> loads.generateLoads(stream, schedule, random)));
+    }
+    for (QueryStream stream : queryStreams) {
+      SplittableRandom random = seeds.split();
+      generators.add(
+          startGenerator(
+              () -> queries.generateQueries(stream, schedule, domains.getClock(), random)));
+    }
+    Progress.print("Warming up for %d s".formatted(options.warmUpSeconds));
+    waitUntil(schedule.startNanos());
+    Progress.print("Measuring for %d s".formatted(options.seconds));
+    TrafficResult result = measureWindow(schedule, generators);
+
+    List<String> failures = new ArrayList<>();
+    double lagMillis =
+        Math.max(
+            Percentiles.ofMicros(loads.getLagMicros()).p99(),
+            Percentiles.ofMicros(queries.getLagMicros()).p99());
+    if (lagMillis > options.maxLagMillis) {
+      failures.add(
+          "the driver's lag has p99=%.0f ms, above --max-lag-ms=%d"
+              .formatted(lagMillis, options.maxLagMillis));
+    }
+    printSummary(result, schedule);
+    checkAnswers(seeds, failures);
+    report.putSection("failures", failures);
+    report.printJson(outputFile);
+    return failures;
+  }
+
+  @Override
+  public void close() {
+    queries.close();
+    loads.close();
+  }
+
+  /** Gives each dataset, the busiest first, to the driver that has the least input so far. */
+  private List<Dataset> selectOwnDatasets() {
+    double[] ratesByDriver = new double[options.driverCount];
+    List<Dataset> selected = new ArrayList<>();
+    workloads.stream()
+        .flatMap(workload -> workload.getBytesPerSecondByDataset().entrySet().stream())
+        .sorted(Map.Entry.<Dataset, Double>comparingByValue().reversed())
+        .forEachOrdered(
+            entry -> {
+              int driver = Doubles.indexOf(ratesByDriver, Doubles.min(ratesByDriver));
+              ratesByDriver[driver] += entry.getValue();
+              if (driver == options.driverIndex) {
+                selected.add(entry.getKey());
+              }
+            });
+    return selected;
+  }
+
+  private void createTables(List<FactTable> tables) {
+    deployment
+        .coordinators()
+        .getFirst()
+        .executeSql("CREATE DATABASE IF NOT EXISTS " + options.database);
+    executeStatements(domains.formatDimensionStatements());
+    List<String> statements =
+        tables.stream().map(table -> table.formatCreateStatement(domains.getClock())).toList();
+    Lists.partition(statements, Math.max(1, statements.size() / TABLE_CREATION_CONCURRENCY))
+        .parallelStream()
+        .forEach(this::executeStatements);
+    if (tables.stream().anyMatch(table -> table.kind().isTracking())) {
+      executeStatements(TrackingQueries.VIEW_STATEMENTS);
+    }
+  }
+
+  private void executeStatements(List<String> statements) {
+    try (Connection connection = deployment.coordinators().getFirst().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("USE " + options.database);
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    } catch (SQLException e) {
+      throw new ClusterException("Cannot create the tables of database=" + options.database, e);
+    }
+  }
+
+  private void openConnections(List<QueryStream> streams) {
+    Benchmark.limitCarrierThreads();
+    double totalRate = streams.stream().mapToDouble(QueryStream::queriesPerSecond).sum();
+    double totalCount =
+        options.connectionCount.orElse(
+            (int) Math.min(MAX_DEFAULT_CONNECTION_COUNT, CONNECTIONS_PER_QUERY_RATE * totalRate));
+    for (QueryStream stream : streams) {
+      int count = (int) (totalCount * stream.queriesPerSecond() / totalRate / options.driverCount);
+      queries.openConnections(stream.name(), Math.max(MIN_STREAM_CONNECTION_COUNT, count));
+    }
+  }
+
+  private Schedule createSchedule(List<LoadStream> streams) {
+    long leadNanos = streams.stream().mapToLong(LoadTraffic::getLeadNanos).max().orElse(0);
+    long delayNanos =
+        options
+            .startTime
+            .map(time -> Duration.between(Instant.now(), time).toNanos())
+            .orElse(leadNanos);
+    WorkloadOptions.require(
+        delayNanos >= leadNanos,
+        "The preload ended %.0f s too late for --start-time"
+            .formatted(Math.ceil((leadNanos - delayNanos) / 1e9)));
+    long warmUpStartNanos = DriverClock.readNanos() + delayNanos;
+    long startNanos = warmUpStartNanos + TimeUnit.SECONDS.toNanos(options.warmUpSeconds);
+    return new Schedule(
+        warmUpStartNanos,
+        startNanos,
+        startNanos + TimeUnit.SECONDS.toNanos(options.seconds),
+        options.getPeakFactor());
+  }
+
+  private static CompletableFuture<Void> startGenerator(Runnable generator) {
+    return CompletableFuture.runAsync(
+        generator, task -> Thread.ofPlatform().name("generator").daemon().start(task));
+  }
+
+  private TrafficResult measureWindow(Schedule schedule, List<CompletableFuture<Void>> generators) {
+    CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
+    Map<String, ResourceMeter> meters = deployment.startResourceMeters();
+    Optional<TimeMeter> timeMeter =
+        deployment instanceof Deployment.Local local
+            ? Optional.of(
+                new TimeMeter(
+                    local.listProcesses(MemberKind.COORDINATOR),
+                    local.listProcesses(MemberKind.STORAGE_NODE)))
+            : Optional.empty();
+    try (NodeMonitor nodeMonitor = new NodeMonitor(nodes);
+        CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(deployment.coordinators())) {
+      while (DriverClock.readNanos() < schedule.endNanos()) {
+        waitUntil(Math.min(schedule.endNanos(), DriverClock.readNanos() + PROGRESS_INTERVAL_NANOS));
+        Progress.printCounts(loads.getLog(), queries.getLog(), nodeMonitor);
+      }
+      Optional<TimeMeter.Usage> timeUsage =
+          timeMeter.map(meter -> meter.measureUsage(loads.getLog().getRowCount()));
+      List<NodeMonitor.Sample> nodeSamples = nodeMonitor.getSamples();
+      Map<String, Long> nodeTotals = nodeMonitor.getTotals();
+      Map<String, ResourceMeter.Usage> usage =
+          new TreeMap<>(Maps.transformValues(meters, ResourceMeter::measureUsage));
+      generators.forEach(CompletableFuture::join);
+      long deadlineNanos = schedule.endNanos() + TimeUnit.SECONDS.toNanos(options.drainSeconds);
+      loads.drainLoads(deadlineNanos);
+      queries.drainQueries(deadlineNanos);
+      Histogram lagMicros = loads.getLagMicros().copy();
+      lagMicros.add(queries.getLagMicros());
+      TrafficResult result =
+          new TrafficResult(
+              schedule.startNanos(),
+              schedule.endNanos(),
+              loads.getLog(),
+              queries.getLog(),
+              queries.getBackgroundLog(),
+              lagMicros);
+      report.putSection("volume", LoadVolume.summarizeSamples(loads.listSamples(), schedule));
+      // The loads of production traffic do not record their first coordinator.
+      report.putTraffic(result, nodeSamples, Set.of());
+      report.replaceSection(
+          "load_phase_ms",
+          "load_categories",
+          LoadVolume.summarizeCategories(loads.listSamples(), schedule));
+      report.putSection(
+          "cache_hit_rate",
+          CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
+      report.putSection("node_counters", nodeTotals);
+      report.putSection("resources", usage);
+      timeUsage.ifPresent(time -> report.putSection("time", time));
+      report.putFootprints(coordinatorMonitor.getSamples());
+      report.putFileSection(
+          "timeline", Timeline.of(result, nodeSamples, coordinatorMonitor.getSamples()).seconds());
+      report.putLatencyCounts(result);
+      return result;
+    }
+  }
+
+  /** Nodes that share a disk all exit if it fills, so the run ends before that. */
+  private void waitUntil(long nanos) {
+    while (DriverClock.readNanos() < nanos) {
+      Path directory = deployment.getDiskDirectory();
+      WorkloadOptions.require(
+          deployment instanceof Deployment.Remote
+              || directory.toFile().getUsableSpace() >= MIN_FREE_DISK_BYTES,
+          "Less than %d GiB are free in %s; lower --scale or --seconds"
+              .formatted(MIN_FREE_DISK_BYTES >> 30, directory));
+      Polling.sleep(Duration.ofNanos(Math.clamp(nanos - DriverClock.readNanos(), 0, 500_000_000)));
+    }
+  }
+
+  private void printSummary(TrafficResult result, Schedule schedule) {
+    Progress.printErrors(
+        List.of(
+            loads.getUnmeasuredLog(),
+            queries.getUnmeasuredLog(),
+            result.loads(),
+            result.queries(),
+            result.neighbors()));
+    LoadVolume volume = LoadVolume.summarizeSamples(loads.listSamples(), schedule);
+    Progress.print(
+        "%.0f loads a minute, %.0f rows/s, %.1f of %.1f MB/s"
+            .formatted(
+                volume.loadsPerMinute(),
+                volume.rowsPerSecond(),
+                volume.megabytesPerSecond(),
+                volume.offeredMegabytesPerSecond()));
+    result
+        .listLogs()
+        .forEach(
+            (name, log) -> {
+              RequestSummary summary = RequestSummary.summarizeLog(log, result);
+              Progress.print(
+                  "%s: p50 %.0f ms, p99 %.0f ms; %d of %d failed, %d refusals"
+                      .formatted(
+                          name,
+                          summary.latencyMs().p50(),
+                          summary.latencyMs().p99(),
+                          summary.failed(),
+                          summary.count(),
+                          summary.refusals()));
+            });
+  }
+
+  private void checkAnswers(RandomGenerator random, List<String> failures) {
+    Progress.print("Auditing the tables");
+    long unansweredCount =
+        new FinalAudit(deployment.coordinators().getFirst(), options.database, histories.values())
+            .runAudit(queries, random);
+    if (unansweredCount > 0) {
+      Progress.printErrors(List.of(queries.getUnmeasuredLog()));
+      failures.add("%d audit queries got no answer".formatted(unansweredCount));
+    }
+    Progress.print("Checking the answers");
+    CheckResult check = DatasetHistory.checkAnswers(histories.values());
+    Progress.printViolations(check);
+    Progress.print(
+        "%d answers verified, %d undecided, %d violations"
+            .formatted(check.verifiedCount(), check.undecidedCount(), check.violations().size()));
+    report.putCheck(check);
+    if (!check.violations().isEmpty()) {
+      failures.add("found %d violations".formatted(check.violations().size()));
+    }
+    if (check.undecidedCount() > MAX_UNDECIDED_SHARE * check.verifiedCount()) {
+      failures.add(
+          "%d answers are undecided, beside %d verified"
+              .formatted(check.undecidedCount(), check.verifiedCount()));
+    }
+  }
+}
