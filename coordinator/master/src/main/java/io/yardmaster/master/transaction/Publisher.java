@@ -39,12 +39,18 @@ import java.util.stream.Stream;
  *
  * <p>Many versions of a partition are in flight at once, and none waits for the slowest replica. A
  * replica that has not confirmed gets the command again with backoff, because its write may only be
- * late; after {@link #REPAIR_DELAY} it is left to repair.
+ * late. After {@link #REPAIR_DELAY} or {@link #MINORITY_REPAIR_DELAY} it is left to repair.
  */
 public final class Publisher {
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(10), 2, Duration.ofMillis(320));
   private static final Duration REPAIR_DELAY = Duration.ofMillis(600);
+
+  /**
+   * For a voter that a visible version does not need. Large writes reach it seconds after the
+   * majority, and a clone would only copy their rows to a busy node a second time.
+   */
+  private static final Duration MINORITY_REPAIR_DELAY = Duration.ofSeconds(5);
 
   private record VersionKey(long partitionId, long version) {
     static VersionKey of(PartitionWrite write, int versionOffset) {
@@ -104,21 +110,20 @@ public final class Publisher {
     if (publication.phase == Phase.SUPERSEDED) {
       return;
     }
-    boolean isOverdue = masterContext.hasElapsed(REPAIR_DELAY, publication.startNanos);
     boolean needsAcknowledgments = publication.phase != Phase.VISIBLE;
     publication.forEachUnconfirmedReplica(
         (partition, bucket, slot) -> {
           long nodeId = partition.layout().getNodeId(slot);
           // A dead node is compared with the image when it returns.
-          if (isOverdue && nodes.isAlive(nodeId) && !publication.pendingNodeIds.contains(nodeId)) {
+          if (isOverdue(publication, partition.layout(), slot)
+              && nodes.isAlive(nodeId)
+              && !publication.pendingNodeIds.contains(nodeId)) {
             repairs.checkTablet(partition.id(), bucket);
           }
         });
-    if (needsAcknowledgments || !isOverdue) {
-      // Visibility waits only for majorities, so their requests go first.
-      sendRequests(publication, /* majorityOnly= */ true);
-      sendRequests(publication, /* majorityOnly= */ false);
-    }
+    // Visibility waits only for majorities, so their requests go first.
+    sendRequests(publication, /* majorityOnly= */ true);
+    sendRequests(publication, /* majorityOnly= */ false);
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
     if (needsAcknowledgments || !publication.pendingNodeIds.isEmpty()) {
@@ -128,13 +133,23 @@ public final class Publisher {
     }
   }
 
+  private boolean isOverdue(Publication publication, TabletLayout layout, int slot) {
+    return masterContext.hasElapsed(
+        publication.phase == Phase.VISIBLE && layout.isVoting(slot)
+            ? MINORITY_REPAIR_DELAY
+            : REPAIR_DELAY,
+        publication.startNanos);
+  }
+
   private void sendRequests(Publication publication, boolean majorityOnly) {
     publication.forEachUnconfirmedReplica(
         (partition, bucket, slot) -> {
           TabletLayout layout = partition.layout();
           boolean isInMajority =
               slot - layout.getFirstReplicaIndex(bucket) < layout.getMajority(bucket);
-          if ((isInMajority || !majorityOnly) && nodes.isAlive(layout.getNodeId(slot))) {
+          boolean isLeftToRepair =
+              publication.phase == Phase.VISIBLE && isOverdue(publication, layout, slot);
+          if ((isInMajority || !majorityOnly) && !isLeftToRepair && nodes.isAlive(layout.getNodeId(slot))) {
             sender.sendPublishRequest(layout.getNodeId(slot), publication);
           }
         });

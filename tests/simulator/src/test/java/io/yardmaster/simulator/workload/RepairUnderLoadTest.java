@@ -1,5 +1,8 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.simulator.runtime.Network;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -31,6 +34,27 @@ class RepairUnderLoadTest extends ScriptedFixture {
       assertLoadBecomesVisible();
       voter.getModel().setDiskFull(false);
     }
+  }
+
+  @Test
+  void lateWriteOfThirdReplicaIsPublishedWithoutClone() {
+    CoordinatorHost writer =
+        Iterables.find(cluster.getCoordinators(), host -> !host.equals(cluster.getMaster()));
+    cluster
+        .getNetwork()
+        .delayLink(
+            new Network.Link(writer.getAddress(), voters.getLast().getAddress()),
+            Duration.ofSeconds(3));
+
+    // Unlike a grouped load, a two-phase one is not forwarded to another coordinator.
+    CoordinatorHost.Services services = writer.getServices();
+    getResult(
+        startLoad(services, /* twoPhase= */ true)
+            .thenCompose(load -> services.context().master().commitPrecommitted(load.txnId(), STEP)));
+    scheduler.runFor(STEP);
+
+    assertThat(countVisibleRows()).containsExactly(2, 2, 2);
+    assertThat(scheduler.getCounters()).doesNotContain("node call: CLONE_REPLICA");
   }
 
   @Test
