@@ -149,7 +149,9 @@ public final class Publisher {
               slot - layout.getFirstReplicaIndex(bucket) < layout.getMajority(bucket);
           boolean isLeftToRepair =
               publication.phase == Phase.VISIBLE && isOverdue(publication, layout, slot);
-          if ((isInMajority || !majorityOnly) && !isLeftToRepair && nodes.isAlive(layout.getNodeId(slot))) {
+          if ((isInMajority || !majorityOnly)
+              && !isLeftToRepair
+              && nodes.isAlive(layout.getNodeId(slot))) {
             sender.sendPublishRequest(layout.getNodeId(slot), publication);
           }
         });

@@ -1,10 +1,8 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.simulator.runtime.Network;
-import io.yardmaster.simulator.cluster.CoordinatorHost;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -14,7 +12,9 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.runtime.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -50,7 +50,8 @@ class RepairUnderLoadTest extends ScriptedFixture {
     CoordinatorHost.Services services = writer.getServices();
     getResult(
         startLoad(services, /* twoPhase= */ true)
-            .thenCompose(load -> services.context().master().commitPrecommitted(load.txnId(), STEP)));
+            .thenCompose(
+                load -> services.context().master().commitPrecommitted(load.txnId(), STEP)));
     scheduler.runFor(STEP);
 
     assertThat(countVisibleRows()).containsExactly(2, 2, 2);
