@@ -11,7 +11,7 @@ public final class AdmissionSettings {
       Setting.ofBytes(
           "max_load_memory",
           "0",
-          "Memory for all loads in progress, beyond which loads are refused. 0 is a quarter of the heap.");
+          "Memory for all loads in progress, beyond which loads wait. 0 is a quarter of the heap.");
   public static final Setting<Integer> QUERY_MEMORY_PERCENT =
       Setting.ofInt(
           "query_memory_percent",

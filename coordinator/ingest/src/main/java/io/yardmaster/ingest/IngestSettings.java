@@ -36,7 +36,7 @@ public final class IngestSettings {
       Setting.ofDuration(
           "max_load_queue_delay",
           "5s",
-          "Time that loads into a partition may wait for a transaction before new ones are refused.");
+          "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.");
 
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(

@@ -43,7 +43,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One load in progress, used by one thread. A small load is buffered whole. A large one streams to
+ * One load in progress, used by one thread. A load of up to tens of MiB is buffered whole, so that it can share a transaction. A larger one streams to
  * the replicas chunk by chunk in its own transaction, so its memory does not depend on its size.
  */
 public final class Load implements AutoCloseable {
@@ -139,6 +139,7 @@ public final class Load implements AutoCloseable {
         request
             .commitOptions()
             .withKeysReadIndex(newKeyRule.isPresent() ? context.getImage().journalIndex() : 0);
+    memory.setRowHolder(new RowHolder());
   }
 
   /** Sets the time that the caller spent on the request before it began this load. */
@@ -451,8 +452,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void bufferSlice(long partitionId, Batch rows) {
-    if (memory.isChunkFull()
-        && !(canJoinGroupAtAnySize() ? memory.tryGrowBuffer() : memory.tryGrowChunk())) {
+    if (memory.isChunkFull() && !memory.tryGrowChunk()) {
       finishChunk();
     }
     buffer.appendRows(partitionId, rows);
@@ -468,14 +468,6 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** A load that reads stored rows streams instead, so that it looks up a chunk at a time. */
-  private boolean canJoinGroupAtAnySize() {
-    return stream == null
-        && spilledRows == null
-        && newKeyRule.isEmpty()
-        && request.commitOptions().equals(CommitOptions.UNCONDITIONAL);
-  }
-
   private long createDeadline() {
     Duration remaining = request.timeout().minusNanos(context.loop().nanoTime() - startNanos);
     if (!remaining.isPositive()) {
@@ -484,5 +476,31 @@ public final class Load implements AutoCloseable {
           "The load exceeded timeout=%d s".formatted(request.timeout().toSeconds()));
     }
     return context.createDeadline(remaining);
+  }
+
+  private final class RowHolder implements LoadMemory.RowHolder {
+    /** A load that reads stored rows streams instead, so that it looks up a chunk at a time. */
+    @Override
+    public boolean canJoinGroup() {
+      return stream == null
+          && newKeyRule.isEmpty()
+          && request.commitOptions().equals(CommitOptions.UNCONDITIONAL);
+    }
+
+    @Override
+    public long flushRows(long maxKeptBytes) {
+      if (ended) {
+        // A body that is repeated is read on after its load has failed.
+        return 0;
+      }
+      if (buffer.getByteCount() > maxKeptBytes) {
+        deletedKeys.ifPresent(DeletedKeys::requireNoRewrittenKey);
+        finishChunk();
+      }
+      if (stream != null) {
+        stream.awaitWrites();
+      }
+      return buffer.getByteCount();
+    }
   }
 }

@@ -1,40 +1,44 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.admission.Admission;
-import io.yardmaster.admission.Budget;
-import io.yardmaster.admission.FairShare;
-import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
-import io.yardmaster.admission.SpillSpace;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.LoadMemoryPool.Headroom;
 import io.yardmaster.ingest.format.TextRow;
 import io.yardmaster.ingest.transaction.Chunk;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the reservation of one load at what the load holds. Its methods throw {@code OVERLOADED} if
- * that is refused. Not thread-safe.
+ * Keeps the reservation of one load at what the load holds. Its methods block until the memory is
+ * free, and throw {@code OVERLOADED} if that takes too long. Only the load's thread may call them.
  *
- * <p>The reservation stays at its peak while rows arrive, so a load whose rows stay alike is
- * refused within its first chunk or not at all.
+ * <p>A load reserves in advance, so that it waits or is refused before it is parsed, and keeps its
+ * peak while rows arrive. Its sender may in turn wait for the loads that wait for this memory, as
+ * Flink does at a checkpoint. So a load returns what it can whenever its sender stalls, and at
+ * intervals while other loads wait.
  */
 public final class LoadMemory {
-  /** A load that fits one such chunk is never streamed. */
+  /** A load that fits one such chunk is streamed only if its sender stalls and memory is short. */
   static final long MIN_CHUNK_BYTES = 512 * 1024;
 
   static final long DEFAULT_CHUNK_BYTES = 1 << 20;
 
-  /** At the 6 to 16 versions a second that a partition merges, this allows 400 MB/s or more. */
-  private static final long MAX_GROUP_BYTES = 64 << 20;
+  static final long FIXED_BYTES = 4 * 1024;
 
-  /** Sharing a version takes priority over larger chunks. */
-  private static final int BUFFER_HEADROOM_PERCENT = 40;
+  /** The largest reservation of {@link Headroom#SMALL_LOAD}. */
+  static final long SMALL_LOAD_BYTES = 1 << 20;
+
+  /** An estimate for the column mapping, readers and thread of a load that has no rows yet. */
+  private static final long WAITING_LOAD_BYTES = 64 * 1024;
+
+  /** Rows that are never flushed. It exceeds max_journaled_load_bytes. */
+  private static final long MIN_FLUSH_BYTES = 128 * 1024;
+
+  /** The time for which a load keeps a reservation while other loads wait. */
+  private static final long TIME_SLICE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Each chunk encodes each column for each tablet, which pays off from about 50 values. */
   private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 400;
-
-  static final long FIXED_BYTES = 4 * 1024;
 
   /** Text is in the reader, in the current row and in the batch. */
   private static final int TEXT_COPY_COUNT = 3;
@@ -48,87 +52,74 @@ public final class LoadMemory {
   /** The objects of one column of one tablet's item. */
   private static final long BYTES_PER_ENCODED_COLUMN = 80;
 
-  /** Large loads leave this much of the budget free, for the micro-batches of the same user. */
-  private static final int LARGE_LOAD_HEADROOM_PERCENT = 30;
+  /** The load that holds the rows. */
+  interface RowHolder {
+    /** Returns whether the rows may be buffered beyond a chunk, to share a transaction. */
+    boolean canJoinGroup();
 
-  private static final long LARGE_LOAD_BYTES = 1 << 20;
-
-  /** Memory that only makes a load faster is never taken from one that needs it. */
-  private static final int SPARE_MEMORY_HEADROOM_PERCENT = 70;
-
-  /** Divides {@link MemoryShare#LOADS} fairly between tables and between users. Thread-safe. */
-  static final class Factory {
-    private final Budget budget;
-    private final SpillSpace spillSpace;
-
-    // A table stops before its user does, so that the user's other tables still get memory.
-    private final FairShare<Long> tables =
-        new FairShare<>("tableId", /* multipleOfFreeAmount= */ 4);
-    private final FairShare<String> users = new FairShare<>("user", /* multipleOfFreeAmount= */ 9);
-
-    Factory(Admission admission) {
-      budget = admission.getMemory(MemoryShare.LOADS);
-      spillSpace = admission.getSpillSpace();
-    }
-
-    long getMaxGroupBytes() {
-      return computeMaxGroupBytes(budget);
-    }
-
-    long getReservedBytes() {
-      return budget.getUsedAmount();
-    }
-
-    LoadMemory createMemory(long tableId, String user, int columnCount) {
-      return new LoadMemory(
-          budget, spillSpace, columnCount, tables.getOwner(tableId), users.getOwner(user));
-    }
-
-    /** The coordinator that has forwarded the rows has applied their user's fair share. */
-    LoadMemory reserveForwardedRows(long tableId, long rowBytes) {
-      LoadMemory memory =
-          new LoadMemory(budget, spillSpace, /* columnCount= */ 0, tables.getOwner(tableId));
-      memory.growTo(estimateGroupedBytes(rowBytes));
-      return memory;
-    }
+    /**
+     * Writes the buffered rows if they exceed {@code maxKeptBytes}, and waits for all writes.
+     * Returns the bytes that are still buffered.
+     */
+    long flushRows(long maxKeptBytes);
   }
 
-  private final Budget budget;
-  private final SpillSpace spillSpace;
+  private final LoadMemoryPool pool;
   private final Reservation reservation;
   private final int columnCount;
+  private final boolean twoPhase;
+  private @Nullable RowHolder rowHolder;
   private long decoderBytes;
+  private long spareBytes;
   private long indexBytes;
   private long textBytes;
   private long rowBytes;
-
   private long tabletCount;
-  private long peakBytes;
-  private boolean reservesInAdvance = true;
   private long chunkBytes = MIN_CHUNK_BYTES;
+  private long expectedInputBytes = -1;
+  private long reservedBytes;
+  private long sliceStartNanos;
+  private boolean hasRows;
+  private boolean hasStalled;
 
-  private LoadMemory(
-      Budget budget, SpillSpace spillSpace, int columnCount, FairShare.Owner... owners) {
-    this.spillSpace = spillSpace;
-    this.budget = budget;
-    this.reservation = new Reservation(budget, owners);
+  LoadMemory(LoadMemoryPool pool, Reservation reservation, int columnCount, boolean twoPhase) {
+    this.pool = pool;
+    this.reservation = reservation;
     this.columnCount = columnCount;
+    this.twoPhase = twoPhase;
+    sliceStartNanos = pool.getNanoTime();
   }
 
-  /** Reserves in advance, so that no work is spent on a load that would be refused later. */
+  void setRowHolder(RowHolder rowHolder) {
+    this.rowHolder = rowHolder;
+  }
+
+  /** Reserves for a whole input of {@code byteCount} that can join a group, or else for a chunk. */
   public void expectInput(long byteCount) {
-    if (reservesInAdvance) {
-      growTo(
-          decoderBytes
-              + FIXED_BYTES
-              + (TEXT_COPY_COUNT + ROW_COPY_COUNT) * Math.min(byteCount, MIN_CHUNK_BYTES));
+    if (hasStalled || byteCount <= expectedInputBytes) {
+      return;
+    }
+    expectedInputBytes = byteCount;
+    long firstChunkBytes = Math.min(byteCount, MIN_CHUNK_BYTES);
+    long minBytes = estimateBytes(firstChunkBytes, firstChunkBytes);
+    long preferredBytes =
+        byteCount <= pool.getMaxBufferBytes() && rowHolder != null && rowHolder.canJoinGroup()
+            ? estimateBytes(byteCount, firstChunkBytes)
+            : minBytes;
+    if (!tryGrowAtOnce(preferredBytes)) {
+      awaitGrowth(preferredBytes, minBytes);
     }
   }
 
-  /** Returns what was reserved in advance, which a slow sender could keep unused for minutes. */
+  /** Returns all memory that the load can spare, which a slow sender could hold for minutes. */
   public void stopExpectingInput() {
-    reservesInAdvance = false;
-    reservation.shrinkTo(peakBytes);
+    if (rowHolder != null) {
+      rowBytes = rowHolder.flushRows(pool.hasSpareMemory() ? DEFAULT_CHUNK_BYTES : MIN_FLUSH_BYTES);
+    }
+    hasStalled = true;
+    sliceStartNanos = pool.getNanoTime();
+    chunkBytes = Math.max(MIN_CHUNK_BYTES, rowBytes);
+    shrinkTo(estimateHeldBytes());
   }
 
   public void addDecoder(long byteCount) {
@@ -136,11 +127,28 @@ public final class LoadMemory {
     reserveHeldBytes();
   }
 
+  /** Reserves memory that only makes the load faster, if it is plentiful. Never waits. */
+  public boolean tryAddSpareBytes(long byteCount) {
+    if (!tryGrowTo(reservedBytes + byteCount, Headroom.SPARE)) {
+      return false;
+    }
+    spareBytes += byteCount;
+    return true;
+  }
+
+  public void releaseSpareBytes() {
+    shrinkTo(reservedBytes - spareBytes);
+    spareBytes = 0;
+  }
+
   /**
    * Counts input until the next {@link #setBufferBytes}. Readers drop all but a row and a batch of
-   * it.
+   * it. Like {@link #stopExpectingInput}, it may write the buffered rows.
    */
   public void addText(long byteCount) {
+    if (pool.getQueue().hasWaiters() && pool.getNanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+      stopExpectingInput();
+    }
     textBytes = Math.min(textBytes + byteCount, TextRow.MAX_BYTES);
     reserveHeldBytes();
   }
@@ -149,16 +157,17 @@ public final class LoadMemory {
     textBytes = 0;
     rowBytes = bufferBytes;
     reserveHeldBytes();
+    hasRows = true;
   }
 
-  /** For a load with a transaction of its own. A partition has only one shared one at a time. */
+  /** For a load with a transaction of its own, or with enough rows to fill a group's tablets. */
   void setTabletCount(long tabletCount) {
     this.tabletCount = tabletCount;
     reserveHeldBytes();
   }
 
   SpillFile createSpillFile() {
-    return spillSpace.new QueryFiles().createFile();
+    return pool.createSpillFile();
   }
 
   /** Sets the memory for the index of {@link SpilledRows}. */
@@ -176,89 +185,132 @@ public final class LoadMemory {
     return rowBytes >= chunkBytes;
   }
 
-  /** Doubles the chunk size if that makes the load faster and memory is plentiful. */
+  /** Makes room for more buffered rows. Returns false if the load must write them instead. */
   boolean tryGrowChunk() {
-    long preferredBytes =
-        Math.clamp(
-            tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN,
-            DEFAULT_CHUNK_BYTES,
-            Chunk.MAX_BYTES);
-    long totalBytes = Math.max(peakBytes, estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES));
-    if (2 * chunkBytes > Chunk.MAX_BYTES
-        || chunkBytes >= preferredBytes
-        || !reservation.tryGrowTo(
-            totalBytes, budget.getLimit() * SPARE_MEMORY_HEADROOM_PERCENT / 100)) {
-      return false;
-    }
-    peakBytes = totalBytes;
-    chunkBytes *= 2;
-    return true;
-  }
-
-  /** Makes room for more rows of a load that can still join a group, if memory is free. */
-  boolean tryGrowBuffer() {
-    long bufferBytes = rowBytes + MIN_CHUNK_BYTES;
-    long totalBytes = Math.max(peakBytes, estimateBytes(bufferBytes, MIN_CHUNK_BYTES));
-    if (bufferBytes > computeMaxGroupBytes(budget) / 2
-        || !reservation.tryGrowTo(totalBytes, budget.getLimit() * BUFFER_HEADROOM_PERCENT / 100)) {
-      return false;
-    }
-    peakBytes = totalBytes;
-    chunkBytes = bufferBytes;
-    return true;
+    return rowHolder != null && rowHolder.canJoinGroup() ? tryGrowBuffer() : tryDoubleChunk();
   }
 
   /** Returns what a load has reserved for a group, after it has written its rows as chunks. */
   void shrinkBuffer() {
-    if (chunkBytes > Chunk.MAX_BYTES) {
-      chunkBytes = Chunk.MAX_BYTES;
-      peakBytes = estimateBytes(chunkBytes, MIN_CHUNK_BYTES);
-      reservation.shrinkTo(peakBytes);
-    }
+    chunkBytes = Math.min(chunkBytes, Chunk.MAX_BYTES);
+    shrinkTo(estimateBytes(chunkBytes, Math.max(textBytes, MIN_CHUNK_BYTES)));
   }
 
   /** Keeps only what the commit needs. */
   void finishInput() {
     decoderBytes = 0;
+    spareBytes = 0;
     indexBytes = 0;
     textBytes = 0;
-    reservation.shrinkTo(estimateTotalBytes());
+    shrinkTo(estimateHeldBytes());
   }
 
+  /** May be called on another thread, once the load has ended. */
   void release() {
     reservation.release();
   }
 
-  /** Throws {@code LIMIT_EXCEEDED} instead of {@code OVERLOADED} if no retry could succeed. */
-  private void growTo(long totalBytes) {
-    if (totalBytes > budget.getLimit() * (100 - LARGE_LOAD_HEADROOM_PERCENT) / 100) {
-      throw new YardmasterException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The load needs requestBytes=%d, too much for max_load_memory=%d. Send fewer partitions in one load, or raise the setting"
-              .formatted(totalBytes, budget.getLimit()));
-    }
-    // Less than the limit is available while other shares hold the shared memory.
-    long availableBytes = budget.getUsedAmount() + budget.getFreeAmount();
-    reservation.growTo(
-        totalBytes,
-        totalBytes > LARGE_LOAD_BYTES ? availableBytes * LARGE_LOAD_HEADROOM_PERCENT / 100 : 0);
-  }
-
-  private static long computeMaxGroupBytes(Budget budget) {
-    return Math.clamp(budget.getLimit() / 16, Chunk.MAX_BYTES, MAX_GROUP_BYTES);
-  }
-
   /** Returns the memory of a load that waits for its group. */
-  private static long estimateGroupedBytes(long rowBytes) {
+  static long estimateGroupedBytes(long rowBytes) {
     return FIXED_BYTES + ROW_COPY_COUNT * rowBytes;
   }
 
-  private void reserveHeldBytes() {
-    peakBytes = Math.max(peakBytes, estimateTotalBytes());
-    growTo(peakBytes);
+  /** Sharing a version is worth a wait, but never a refusal. */
+  private boolean tryGrowBuffer() {
+    long bufferBytes = rowBytes + MIN_CHUNK_BYTES;
+    if (bufferBytes > pool.getMaxBufferBytes()) {
+      return false;
+    }
+    long totalBytes = estimateBytes(bufferBytes, MIN_CHUNK_BYTES);
+    if (!tryGrowAtOnce(totalBytes)) {
+      awaitGrowth(totalBytes, reservedBytes);
+    }
+    if (reservedBytes < totalBytes) {
+      return false;
+    }
+    chunkBytes = bufferBytes;
+    return true;
   }
 
-  private long estimateTotalBytes() {
+  private boolean tryDoubleChunk() {
+    long preferredBytes =
+        Math.max(tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN, DEFAULT_CHUNK_BYTES);
+    long doubledBytes = Math.min(2 * chunkBytes, Chunk.MAX_BYTES);
+    if (chunkBytes >= Math.min(preferredBytes, doubledBytes)
+        || !tryGrowTo(estimateBytes(doubledBytes, MIN_CHUNK_BYTES), Headroom.SPARE)) {
+      return false;
+    }
+    chunkBytes = doubledBytes;
+    return true;
+  }
+
+  private void reserveHeldBytes() {
+    long heldBytes = estimateHeldBytes();
+    if (!tryGrowAtOnce(heldBytes)) {
+      // With a whole chunk's memory, it will not wait again before it can return some.
+      long wholeChunkBytes = estimateBytes(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES);
+      awaitGrowth(isSmall(heldBytes) ? heldBytes : Math.max(heldBytes, wholeChunkBytes), heldBytes);
+    }
+  }
+
+  private boolean tryGrowAtOnce(long totalBytes) {
+    if (totalBytes <= reservedBytes) {
+      return true;
+    }
+    if (isSmall(totalBytes)) {
+      return tryGrowTo(totalBytes, Headroom.SMALL_LOAD);
+    }
+    return (isAdmitted() || !pool.getQueue().hasWaiters())
+        && tryGrowTo(totalBytes, Headroom.LARGE_LOAD);
+  }
+
+  private void awaitGrowth(long preferredBytes, long minBytes) {
+    pool.checkLimit(minBytes);
+    if (!isAdmitted()) {
+      reservedBytes = Math.max(reservedBytes, WAITING_LOAD_BYTES);
+      reservation.growTo(reservedBytes, pool.getHeadroomBytes(Headroom.WAITING_LOAD));
+    }
+    Headroom headroom =
+        isSmall(preferredBytes)
+            ? Headroom.SMALL_LOAD
+            : isAdmitted() ? Headroom.RESUMED_LOAD : Headroom.LARGE_LOAD;
+    long grantedBytes =
+        pool.getQueue()
+            .awaitGrant(
+                new LoadMemoryQueue.Request(
+                    totalBytes ->
+                        reservation.tryGrowTo(totalBytes, pool.getHeadroomBytes(headroom)),
+                    preferredBytes,
+                    minBytes,
+                    /* hasPriority= */ isAdmitted(),
+                    pool.getWaitTimeout(/* isCostlyToRetry= */ twoPhase || isAdmitted())));
+    reservedBytes = Math.max(reservedBytes, grantedBytes);
+    sliceStartNanos = pool.getNanoTime();
+  }
+
+  private boolean tryGrowTo(long totalBytes, Headroom headroom) {
+    if (!reservation.tryGrowTo(totalBytes, pool.getHeadroomBytes(headroom))) {
+      return false;
+    }
+    reservedBytes = Math.max(reservedBytes, totalBytes);
+    return true;
+  }
+
+  private void shrinkTo(long totalBytes) {
+    reservation.shrinkTo(totalBytes);
+    reservedBytes = Math.min(reservedBytes, totalBytes);
+  }
+
+  /** Returns whether a refusal would waste the work that has been spent on the load. */
+  private boolean isAdmitted() {
+    return hasRows || hasStalled;
+  }
+
+  private boolean isSmall(long totalBytes) {
+    return totalBytes <= SMALL_LOAD_BYTES && !hasStalled;
+  }
+
+  private long estimateHeldBytes() {
     return estimateBytes(Math.min(rowBytes, chunkBytes), textBytes);
   }
 
@@ -266,6 +318,7 @@ public final class LoadMemory {
     long encodedColumnCount = Math.min(columnCount * tabletCount, rowBytes / Long.BYTES);
     return estimateGroupedBytes(rowBytes)
         + decoderBytes
+        + spareBytes
         + indexBytes
         + TEXT_COPY_COUNT * textBytes
         + BYTES_PER_TABLET * tabletCount

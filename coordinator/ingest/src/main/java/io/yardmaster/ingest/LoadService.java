@@ -49,7 +49,7 @@ public final class LoadService {
 
   private final TransactionContext context;
   private final Admission admission;
-  private final LoadMemory.Factory memoryFactory;
+  private final LoadMemoryPool memoryPool;
   private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
   private final LoadDispatcher dispatcher;
@@ -75,7 +75,7 @@ public final class LoadService {
       TableScanner scanner) {
     this.random = new Random(random.nextLong());
     this.admission = admission;
-    memoryFactory = new LoadMemory.Factory(admission);
+    memoryPool = new LoadMemoryPool(admission, cluster.settings(), loop);
 
     context = new TransactionContext(cluster, admission, loop, workers);
     new BacklogExchange(context.limiter(), cluster.master(), loop).start();
@@ -84,10 +84,10 @@ public final class LoadService {
             context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
     GroupCommitter groupCommitter =
-        new GroupCommitter(context, lookup, memoryFactory.getMaxGroupBytes());
+        new GroupCommitter(context, lookup, memoryPool.getMaxGroupBytes());
     LoadForwarder forwarder =
         new LoadForwarder(
-            context, groupCommitter, new ReservingCommitter(memoryFactory, groupCommitter));
+            context, groupCommitter, new ReservingCommitter(memoryPool, groupCommitter));
     dispatcher =
         new LoadDispatcher(
             lookup,
@@ -97,7 +97,7 @@ public final class LoadService {
             new JournalPrecommitter(context, directCommitter));
     secondPhaseCommitter =
         new SecondPhaseCommitter(
-            context, new ReservingCommitter(memoryFactory, forwarder), this.random);
+            context, new ReservingCommitter(memoryPool, forwarder), this.random);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -116,8 +116,8 @@ public final class LoadService {
     PartitionRouter router = new PartitionRouter(request, converter.getSchema(), partitionCreator);
     LabelKey label = new LabelKey(request.table().databaseId(), request.label());
     LoadMemory memory =
-        memoryFactory.createMemory(
-            request.table().id(), request.user(), converter.getSchema().columns().size());
+        memoryPool.createMemory(
+            request.table().id(), request.user(), converter.getSchema().columns().size(), request.commitOptions().twoPhase());
     activeLabels.add(label);
     long startNanos = context.loop().nanoTime();
     return new Load(
@@ -183,7 +183,7 @@ public final class LoadService {
   /** Returns the reserved amounts by resource, which are 0 when idle. Call it on the event loop. */
   public Map<String, Long> getReservations() {
     return ImmutableMap.of(
-        "memoryBytes", memoryFactory.getReservedBytes(),
+        "memoryBytes", memoryPool.getReservedBytes(),
         "activeLabels", (long) activeLabels.size(),
         "pendingWrites", context.limiter().getPendingWriteCount(),
         "writeBytes", context.writes().getReservedBytes());

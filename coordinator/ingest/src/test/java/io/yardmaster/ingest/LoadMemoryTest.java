@@ -1,5 +1,12 @@
 package io.yardmaster.ingest;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.common.ThreadEventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,8 +32,87 @@ class LoadMemoryTest {
           new VirtualLoop(),
           /* heapBytes= */ 400 * MIB);
   private final Budget budget = admission.getMemory(MemoryShare.LOADS);
-  private final LoadMemory.Factory factory = new LoadMemory.Factory(admission);
-  private final LoadMemory memory = factory.createMemory(1, "loader", 10);
+  private final ThreadEventLoop loop = new ThreadEventLoop("ingest");
+  private final LoadMemoryPool pool =
+      new LoadMemoryPool(
+          admission,
+          Settings.DEFAULTS.with(IngestSettings.MAX_LOAD_QUEUE_DELAY, "1ms"),
+          loop);
+  private final LoadMemory memory = pool.createMemory(1, "loader", 10, /* twoPhase= */ false);
+
+  /** Has {@code byteCount} bytes of rows, which can join a group until they are flushed. */
+  private static final class FakeRowHolder implements LoadMemory.RowHolder {
+    long byteCount;
+    boolean isFlushed;
+
+    @Override
+    public boolean canJoinGroup() {
+      return !isFlushed;
+    }
+
+    @Override
+    public long flushRows(long maxKeptBytes) {
+      isFlushed |= byteCount > maxKeptBytes;
+      return isFlushed ? 0 : byteCount;
+    }
+  }
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void reservesForWholeInputThatCanJoinGroup() {
+    memory.setRowHolder(new FakeRowHolder());
+
+    memory.expectInput(3 * MIB);
+
+    assertThat(budget.getUsedAmount()).isGreaterThan(LoadMemory.estimateGroupedBytes(3 * MIB));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 400000, false", "0, 2000000, true", "40, 400000, true", "40, 60000, false"})
+  void idleLoadKeepsFewerRowsWhileMemoryIsShort(long usedMib, long rowBytes, boolean isFlushed) {
+    FakeRowHolder rows = new FakeRowHolder();
+    rows.byteCount = rowBytes;
+    memory.setRowHolder(rows);
+    memory.setBufferBytes(rowBytes);
+    budget.reserve(usedMib * MIB);
+
+    memory.stopExpectingInput();
+
+    assertThat(budget.getUsedAmount() - usedMib * MIB)
+        .isEqualTo(LoadMemory.estimateGroupedBytes(isFlushed ? 0 : rowBytes));
+  }
+
+  @Test
+  void twoPhaseLoadWaitsUntilMemoryIsReleased() {
+    LoadMemory twoPhase = pool.createMemory(1, "loader", 10, /* twoPhase= */ true);
+    budget.reserve(80 * MIB);
+    CompletableFuture<Void> admitted =
+        CompletableFuture.runAsync(() -> twoPhase.expectInput(Long.MAX_VALUE));
+    while (!pool.getQueue().hasWaiters() && !admitted.isDone()) {
+      Thread.yield();
+    }
+    assertThatThrownBy(() -> memory.expectInput(Long.MAX_VALUE))
+        .hasMessageContaining("resource=loads, reason=queue_timeout");
+    assertThat(admitted).isNotDone();
+
+    budget.release(80 * MIB);
+
+    assertThat(admitted).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void resumedLoadGetsWholeChunkFromMemoryThatNewLoadsMustLeaveFree() {
+    memory.stopExpectingInput();
+    budget.reserve(75 * MIB);
+
+    memory.addText(1_000);
+
+    assertThat(budget.getUsedAmount()).isBetween(78 * MIB, 79 * MIB);
+  }
 
   @Test
   void reservesInAdvanceUntilSenderStalls() {
@@ -94,8 +180,13 @@ class LoadMemoryTest {
     assertThatThrownBy(
             () -> {
               while (budget.getUsedAmount() <= budget.getLimit()) {
-                LoadMemory load = factory.createMemory(tableId, user, 10);
-                load.addDecoder(byteCount - LoadMemory.FIXED_BYTES);
+                LoadMemory load = pool.createMemory(tableId, user, 10, /* twoPhase= */ false);
+                try {
+                  load.addDecoder(byteCount - LoadMemory.FIXED_BYTES);
+                } catch (YardmasterException e) {
+                  load.release();
+                  throw e;
+                }
                 loads.add(load);
               }
             })

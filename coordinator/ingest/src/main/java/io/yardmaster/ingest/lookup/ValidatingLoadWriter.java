@@ -97,6 +97,14 @@ public final class ValidatingLoadWriter {
     }
   }
 
+  /** Blocks until a majority of the replicas has all chunks so far, and throws if it cannot. */
+  public void awaitWrites() {
+    Futures.await(transaction.getPreviousWrite());
+    if (completion != null && !dependsOnReads) {
+      Futures.await(completion.transaction().getPreviousWrite());
+    }
+  }
+
   /** See {@link StreamingTransaction#commit}. Aborts the transaction if it throws. */
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {

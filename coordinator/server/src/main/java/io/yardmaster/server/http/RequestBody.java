@@ -30,7 +30,7 @@ public final class RequestBody extends InputStream {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
 
   private Duration timeout = Duration.ofMinutes(1);
-  private Runnable stallListener = () -> {};
+  private volatile Runnable stallListener = () -> {};
   private long estimatedLength;
   private boolean complete;
   private boolean senderClosed;
@@ -56,7 +56,7 @@ public final class RequestBody extends InputStream {
   }
 
   /** {@code listener} runs on the reading thread when a read has waited long for the sender. */
-  public synchronized void setStallListener(Runnable listener) {
+  public void setStallListener(Runnable listener) {
     stallListener = listener;
   }
 
@@ -88,11 +88,23 @@ public final class RequestBody extends InputStream {
   }
 
   @Override
-  public synchronized int read(byte[] destination, int offset, int length) throws IOException {
+  public int read(byte[] destination, int offset, int length) throws IOException {
     if (length == 0) {
       return 0;
     }
-    awaitInput();
+    if (!awaitInput(STALL_NANOS)) {
+      // Without the lock, because the listener may block, and the connection's thread must not.
+      stallListener.run();
+      var _ = awaitInput(Long.MAX_VALUE);
+    }
+    return readBuffer(destination, offset, length);
+  }
+
+  private synchronized int readBuffer(byte[] destination, int offset, int length)
+      throws IOException {
+    if (failure != null) {
+      throw new IOException(failure);
+    }
     if (!buffer.isReadable()) {
       freeBuffer();
       return -1;
@@ -106,30 +118,29 @@ public final class RequestBody extends InputStream {
     return byteCount;
   }
 
-  private void awaitInput() throws IOException {
-    boolean stalled = false;
+  /** Returns false if the body has neither a byte, nor ended or failed, after {@code waitNanos}. */
+  private synchronized boolean awaitInput(long waitNanos) throws InterruptedIOException {
+    long waitStartNanos = System.nanoTime();
     while (failure == null && !complete && !buffer.isReadable()) {
-      long remainingNanos = timeout.toNanos() - (System.nanoTime() - startNanos);
+      long nowNanos = System.nanoTime();
+      long remainingNanos = timeout.toNanos() - (nowNanos - startNanos);
       if (remainingNanos <= 0) {
         fail("The request body did not end within timeout=%d s".formatted(timeout.toSeconds()));
         break;
       }
+      long remainingWaitNanos = waitNanos - (nowNanos - waitStartNanos);
+      if (remainingWaitNanos <= 0) {
+        return false;
+      }
       try {
-        TimeUnit.NANOSECONDS.timedWait(
-            this, stalled ? remainingNanos : Math.min(remainingNanos, STALL_NANOS));
+        TimeUnit.NANOSECONDS.timedWait(this, Math.min(remainingNanos, remainingWaitNanos));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("Interrupted while reading the request body");
       }
       RequestControl.restartCurrentSlice();
-      if (!stalled && !complete && !buffer.isReadable()) {
-        stalled = true;
-        stallListener.run();
-      }
     }
-    if (failure != null) {
-      throw new IOException(failure);
-    }
+    return true;
   }
 
   synchronized void append(ByteBuf content, boolean last) {

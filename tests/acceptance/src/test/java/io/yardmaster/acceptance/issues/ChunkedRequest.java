@@ -14,10 +14,10 @@ import java.net.Socket;
 import java.util.List;
 
 /** An HTTP request whose body stays open until {@link #finishBody}. It sends text as ISO 8859-1. */
-final class ChunkedRequest implements AutoCloseable {
+public final class ChunkedRequest implements AutoCloseable {
   private final Socket socket;
 
-  ChunkedRequest(CoordinatorClient client, String methodAndPath, String... headers) {
+  public ChunkedRequest(CoordinatorClient client, String methodAndPath, String... headers) {
     HostAndPort address = HostAndPort.fromString(client.httpAddress());
     try {
       socket = new Socket(address.getHost(), address.getPort());
@@ -36,13 +36,13 @@ final class ChunkedRequest implements AutoCloseable {
     sendText(String.join("\r\n", lines) + "\r\n\r\n");
   }
 
-  void sendChunk(String text) {
+  public void sendChunk(String text) {
     sendText("%x\r\n%s\r\n".formatted(text.length(), text));
   }
 
   /** Returns the body of the reply, which is empty if the connection ended without one. */
   @CanIgnoreReturnValue
-  String finishBody() {
+  public String finishBody() {
     sendChunk("");
     try {
       return new String(socket.getInputStream().readAllBytes(), UTF_8)

@@ -1,5 +1,8 @@
 package io.yardmaster.acceptance.load;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import io.yardmaster.acceptance.issues.ChunkedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,6 +33,7 @@ class LoadOverloadTest {
             .setCoordinatorCount(1)
             .setNodeCount(1)
             .addCoordinatorJvmOption("-Xmx192m")
+            .putCoordinatorSetting("max_load_queue_delay", "10ms")
             .start();
     client = cluster.getClient(0);
     client.executeSql("CREATE DATABASE d");
@@ -38,6 +42,31 @@ class LoadOverloadTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  /** As Flink does, the sender ends no load before all have taken their rows. */
+  @Test
+  void acceptsMoreOpenTwoPhaseLoadsThanFitAtOnce() {
+    client.executeSql(
+        "CREATE TABLE d.checkpointed (id BIGINT, note STRING) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 4 PROPERTIES ('replication_num' = '1')");
+    String rows = ("1\t" + "n".repeat(97) + "\n").repeat(15_000);
+    List<ChunkedRequest> loads =
+        Stream.generate(
+                () ->
+                    new ChunkedRequest(
+                        client, "PUT /api/d/checkpointed/_stream_load", "two_phase_commit:true"))
+            .limit(20)
+            .toList();
+    try {
+      loads.forEach(load -> load.sendChunk(rows));
+      loads.forEach(load -> load.sendChunk(rows));
+
+      assertThat(loads.stream().map(ChunkedRequest::finishBody))
+          .allMatch(reply -> reply.matches("(?s).*\"NumberLoadedRows\": ?30000.*"))
+          .allMatch(reply -> reply.contains("\"Success\""));
+    } finally {
+      loads.forEach(ChunkedRequest::close);
+    }
   }
 
   /** Each body has only ids, so its size says little about that of its rows. */

@@ -49,7 +49,16 @@ class OpenLoadSchemaChangeTest {
 
   @Test
   void streamedLoadWithAddedColumnFailsRetryably() throws IOException {
-    assertRetryable(sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), NEW_ROW, "ADD COLUMN weight INT"));
+    createTable("v INT");
+    // A two-phase load streams from about 1 MiB, whether or not its sender stalls.
+    assertRetryable(
+        database.sendLoadInTwoParts(
+            "t",
+            OLD_ROW.repeat(STREAMED_ROW_COUNT),
+            toStatements("ADD COLUMN weight INT"),
+            NEW_ROW,
+            "format:json",
+            "two_phase_commit:true"));
   }
 
   @Test
