@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class VersionRateLimiterTest {
   private static final List<Long> PARTITION_IDS = List.of(1L);
+  private static final long SMALL_GROUP_BYTES = 10_000;
 
   private final ManualClock clock = new ManualClock();
   private final VersionRateLimiter limiter =
@@ -78,19 +79,43 @@ class VersionRateLimiterTest {
   }
 
   @Test
-  void delaysGroupsOnlyWhileManyAreSlow() {
-    limiter.recordGroupEnd(clock.nanoTime() - Duration.ofMinutes(1).toNanos());
+  void delaysGroupsOnlyWhileManyAreSlowerThanBaseline() {
+    recordGroups(1, Duration.ofMillis(20), SMALL_GROUP_BYTES);
+    recordGroups(1, Duration.ofMinutes(1), SMALL_GROUP_BYTES);
     assertThat(getNextDelayMillis()).isZero();
 
-    for (int group = 0; group < 1_000; group++) {
-      clock.advanceTime(Duration.ofMillis(10));
-      limiter.recordGroupEnd(clock.nanoTime() - Duration.ofMillis(150).toNanos());
-    }
+    recordGroups(1_000, Duration.ofMillis(180), SMALL_GROUP_BYTES);
 
     assertThat(getNextDelayMillis()).isBetween(250L, 300L);
     assertThat(getNextDelay().reason()).isEqualTo(VersionDelay.Reason.TRANSACTION_BACKLOG);
     clock.advanceTime(Duration.ofSeconds(2));
     assertThat(getNextDelayMillis()).isZero();
+  }
+
+  @Test
+  void stopsDelayingOnceHigherLatencyHasBecomeBaseline() {
+    recordGroups(1, Duration.ofMillis(20), SMALL_GROUP_BYTES);
+
+    recordGroups(7_000, Duration.ofMillis(180), SMALL_GROUP_BYTES);
+
+    assertThat(getNextDelayMillis()).isZero();
+  }
+
+  @Test
+  void ignoresDurationsOfLargeGroups() {
+    recordGroups(1, Duration.ofMillis(20), SMALL_GROUP_BYTES);
+
+    recordGroups(1_000, Duration.ofMillis(180), 10 << 20);
+
+    assertThat(getNextDelayMillis()).isZero();
+  }
+
+  /** Ends a group every 10 ms. */
+  private void recordGroups(int groupCount, Duration duration, long rowBytes) {
+    for (int group = 0; group < groupCount; group++) {
+      clock.advanceTime(Duration.ofMillis(10));
+      limiter.recordGroupEnd(clock.nanoTime() - duration.toNanos(), rowBytes);
+    }
   }
 
   private void recordSample(long contiguousVersion, long versionLag, int rowsetCount) {

@@ -43,8 +43,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One load in progress, used by one thread. A load of up to tens of MiB is buffered whole, so that it can share a transaction. A larger one streams to
- * the replicas chunk by chunk in its own transaction, so its memory does not depend on its size.
+ * One load in progress, used by one thread. A load of up to tens of MiB is buffered whole, so that
+ * it can share a transaction. A larger one streams to the replicas chunk by chunk in its own
+ * transaction, so its memory does not depend on its size.
  */
 public final class Load implements AutoCloseable {
 

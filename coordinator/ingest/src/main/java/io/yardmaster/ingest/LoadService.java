@@ -117,7 +117,10 @@ public final class LoadService {
     LabelKey label = new LabelKey(request.table().databaseId(), request.label());
     LoadMemory memory =
         memoryPool.createMemory(
-            request.table().id(), request.user(), converter.getSchema().columns().size(), request.commitOptions().twoPhase());
+            request.table().id(),
+            request.user(),
+            converter.getSchema().columns().size(),
+            request.commitOptions().twoPhase());
     activeLabels.add(label);
     long startNanos = context.loop().nanoTime();
     return new Load(

@@ -76,19 +76,35 @@ class GroupRateLimitTest {
   }
 
   @Test
-  void sharesMoreTransactionsWhileManyTablesWaitForSlowNodes() {
-    startCluster(30, 1_000, 10_000);
+  void sharesMoreTransactionsWhileManyTablesWaitLongerThanBefore() {
+    startManyTables(1);
+    cluster.loop.advanceMillis(100);
     cluster.nodes.forEach(node -> node.replyDelayMillis = 200);
+
+    cluster.loop.advanceMillis(30_000);
+
+    // Without a delay, a transaction would have one or two loads.
+    assertThat((double) latencies.size() / cluster.master.acceptedCommits.size()).isGreaterThan(3);
+    assertThat(failureCount).isZero();
+  }
+
+  @Test
+  void nodesThatAreAlwaysSlowCostOnlyTheirRoundTrips() {
+    startManyTables(50);
+
+    cluster.loop.advanceMillis(10_000);
+
+    // A load waits for at most one earlier write.
+    assertThat(latencies.longStream().max().orElseThrow()).isLessThan(115);
+  }
+
+  private void startManyTables(long replyDelayMillis) {
+    startCluster(30, 1_000, 10_000);
+    cluster.nodes.forEach(node -> node.replyDelayMillis = replyDelayMillis);
     for (int index = 0; index < 120; index++) {
       Table table = cluster.master.createTable(1, 1, cluster.random);
       repeatRandomly(10, () -> submitLoad(table, 0));
     }
-
-    cluster.loop.advanceMillis(30_000);
-
-    // Without a delay, a transaction would have the two loads that arrive during the previous one.
-    assertThat((double) latencies.size() / cluster.master.acceptedCommits.size()).isGreaterThan(3);
-    assertThat(failureCount).isZero();
   }
 
   @Tag("long")

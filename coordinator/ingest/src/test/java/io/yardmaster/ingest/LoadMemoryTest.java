@@ -1,12 +1,5 @@
 package io.yardmaster.ingest;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.yardmaster.common.YardmasterException;
-import io.yardmaster.common.ThreadEventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,10 +9,17 @@ import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.Compression;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadMemoryTest {
   private static final long MIB = 1 << 20;
@@ -35,9 +35,7 @@ class LoadMemoryTest {
   private final ThreadEventLoop loop = new ThreadEventLoop("ingest");
   private final LoadMemoryPool pool =
       new LoadMemoryPool(
-          admission,
-          Settings.DEFAULTS.with(IngestSettings.MAX_LOAD_QUEUE_DELAY, "1ms"),
-          loop);
+          admission, Settings.DEFAULTS.with(IngestSettings.MAX_LOAD_QUEUE_DELAY, "1ms"), loop);
   private final LoadMemory memory = pool.createMemory(1, "loader", 10, /* twoPhase= */ false);
 
   /** Has {@code byteCount} bytes of rows, which can join a group until they are flushed. */

@@ -153,6 +153,7 @@ class LoadServiceTest {
   void reportsUnknownOutcomeForUnansweredCommitAndRefusesLoadsBehindLongQueue() {
     master.answersCommits = false;
     CompletableFuture<LoadResult> sent = cluster.submitLoad(0, table, "sent", 1, 0);
+    startOverlappingGroups();
     CompletableFuture<LoadResult> queued = cluster.submitLoad(0, table, "queued", 2, 0);
     loop.advanceMillis(6_000);
     CompletableFuture<LoadResult> late = cluster.submitLoad(0, table, "late", 3, 0);
@@ -235,6 +236,7 @@ class LoadServiceTest {
   void waitingLoadFailsAtItsOwnTimeoutAndIsNeverWritten() {
     cluster.nodes.forEach(node -> node.replyDelayMillis = 3_000);
     cluster.submitLoad(0, table, "slow", 1, 0);
+    startOverlappingGroups();
     cluster.loadTimeout = Duration.ofSeconds(1);
 
     CompletableFuture<LoadResult> waiting = cluster.submitLoad(0, table, "waiting", 2, 0);
@@ -242,7 +244,9 @@ class LoadServiceTest {
     assertThat(getErrorCode(waiting)).isEqualTo(ErrorCode.TIMEOUT);
     loop.advanceMillis(10_000);
 
-    assertThat(master.acceptedCommits).extracting(Commit::getLabelsCount).containsExactly(1);
+    assertThat(master.acceptedCommits)
+        .extracting(Commit::getLabelsCount)
+        .containsExactly(1, 1, 1, 1);
   }
 
   @Test
@@ -333,6 +337,15 @@ class LoadServiceTest {
 
     assertThat(master.acceptedCommits.getFirst().getLabels(0).getDatabaseName())
         .isEqualTo("before_rename");
+  }
+
+  /** With one earlier group, these are as many as a partition runs at once. */
+  private void startOverlappingGroups() {
+    for (int index = 0; index < 3; index++) {
+      loop.advanceMillis(70);
+      cluster.submitLoad(0, table, "overlapping" + index, index, 0);
+    }
+    loop.advanceMillis(0);
   }
 
   private List<CompletableFuture<LoadResult>> submitOnEachCoordinator() {

@@ -39,6 +39,7 @@ class SimulationTest {
             "write: all tablet counters",
             "load: OUTCOME_UNKNOWN",
             "load: COMMITTED",
+            "group: overlapped its predecessor",
             "second phase: VISIBLE",
             "second phase: every copy lost",
             "disk replaced under backed-up pre-commits",

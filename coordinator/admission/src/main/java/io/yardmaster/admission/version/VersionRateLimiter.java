@@ -72,8 +72,8 @@ public final class VersionRateLimiter {
   }
 
   /** Records that the group that started at {@code startNanos} has become visible. */
-  public void recordGroupEnd(long startNanos) {
-    transactions.recordGroup(startNanos, loop.nanoTime());
+  public void recordGroupEnd(long startNanos, long rowBytes) {
+    transactions.recordGroup(startNanos, loop.nanoTime(), rowBytes);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.group;
 
+import com.google.common.primitives.Longs;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.admission.version.VersionRateLimiter;
@@ -27,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits buffered loads in groups. There is no fixed window: a group is dispatched as soon as its
- * partitions have no earlier group in flight, no further load is known to be arriving, and the
- * {@link VersionRateLimiter} allows a version.
+ * {@link TableQueue} allows, no further load is known to be arriving, and the {@link
+ * VersionRateLimiter} allows a version.
  */
 public final class GroupCommitter implements LoadCommitter {
   /** A waiting group is looked at again this often, because delays change and deadlines pass. */
@@ -45,6 +47,7 @@ public final class GroupCommitter implements LoadCommitter {
   private final long maxGroupBytes;
   private final Duration maxQueueDelay;
   private final DistributionSummary groupSizes;
+  private final Counter overlappingGroups;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
   private final Map<Long, Wakeup> wakeupsByTableId = new HashMap<>();
   private final Map<LabelKey, ActiveLabel> activeLabels = new HashMap<>();
@@ -56,6 +59,7 @@ public final class GroupCommitter implements LoadCommitter {
     this.lookup = lookup;
     maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
     groupSizes = context.cluster().meterRegistry().summary("yardmaster.load.group.size");
+    overlappingGroups = context.cluster().meterRegistry().counter("yardmaster.load.group.overlaps");
   }
 
   @Override
@@ -122,27 +126,36 @@ public final class GroupCommitter implements LoadCommitter {
               .getGroupDelay(group.getPartitionIds(), arrivalNanos)
               .limitTo(arrivalNanos + maxDelayNanos);
       long remainingNanos =
-          Math.max(delay.getNanosAfter(nowNanos), queue.getLingerNanos(group, nowNanos));
-      if (remainingNanos > 0) {
-        nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
-      } else {
-        queue.startGroup(group);
-        context.limiter().recordGroupStart(group.getPartitionIds());
-        GroupWriter writer = new GroupWriter(context, lookup, group);
-        writer
-            .commitGroup()
-            .whenCompleteAsync(
-                (decision, failure) ->
-                    finishGroup(
-                        group, failInvalidLoads(group, writer), delay, nowNanos, decision, failure),
-                context.loop());
+          Longs.max(
+              delay.getNanosAfter(nowNanos),
+              queue.getLingerNanos(group, nowNanos),
+              queue.getOverlapDelayNanos(group, nowNanos));
+      if (remainingNanos <= 0) {
+        startGroup(queue.startGroup(group, nowNanos), delay);
       }
+      // A start can unblock the next group at once.
+      nextCheckDelay = Math.clamp(remainingNanos, 0, nextCheckDelay);
     }
     if (queue.hasWaitingGroups()) {
       scheduleWakeup(tableId, nowNanos + nextCheckDelay);
     } else if (queue.isIdle()) {
       queuesByTableId.remove(tableId);
     }
+  }
+
+  private void startGroup(RunningGroup running, VersionDelay delay) {
+    LoadGroup group = running.getGroup();
+    context.limiter().recordGroupStart(group.getPartitionIds());
+    if (!running.getPredecessorsFinished().isDone()) {
+      overlappingGroups.increment();
+    }
+    GroupWriter writer = new GroupWriter(context, lookup, running);
+    writer
+        .commitGroup()
+        .whenCompleteAsync(
+            (decision, failure) ->
+                finishGroup(running, failInvalidLoads(group, writer), delay, decision, failure),
+            context.loop());
   }
 
   /** Returns the other loads, which were part of the transaction. */
@@ -164,30 +177,25 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private void finishGroup(
-      LoadGroup group,
+      RunningGroup running,
       List<QueuedLoad> loads,
       VersionDelay delay,
-      long startNanos,
       CommitDecision decision,
       @Nullable Throwable thrown) {
     context.loop().checkThread();
     List<QueuedLoad> retries =
         thrown == null
-            ? applyDecision(group, loads, delay, startNanos, decision)
-            : applyFailure(group, loads, YardmasterException.from(thrown));
-    TableQueue queue = getQueue(group.getSchema().tableId());
-    queue.finishGroup(group);
-    queue.returnLoads(retries);
-    startDueGroups(group.getSchema().tableId());
+            ? applyDecision(running, loads, delay, decision)
+            : applyFailure(running, loads, YardmasterException.from(thrown));
+    long tableId = running.getGroup().getSchema().tableId();
+    getQueue(tableId).finishGroup(running, retries);
+    startDueGroups(tableId);
   }
 
   /** Returns the loads to write again under a new txn_id (S4). */
   private List<QueuedLoad> applyDecision(
-      LoadGroup group,
-      List<QueuedLoad> loads,
-      VersionDelay delay,
-      long startNanos,
-      CommitDecision decision) {
+      RunningGroup running, List<QueuedLoad> loads, VersionDelay delay, CommitDecision decision) {
+    LoadGroup group = running.getGroup();
     List<QueuedLoad> remaining = new ArrayList<>();
     Optional<CompletableFuture<LoadResult>> sharedResult = decision.findSharedResult();
     if (sharedResult.isPresent()) {
@@ -195,7 +203,9 @@ public final class GroupCommitter implements LoadCommitter {
       completeLoads(loads, sharedResult.get(), delay);
       sharedResult
           .get()
-          .thenRunAsync(() -> context.limiter().recordGroupEnd(startNanos), context.loop());
+          .thenRunAsync(
+              () -> context.limiter().recordGroupEnd(running.getStartNanos(), group.getRowBytes()),
+              context.loop());
       return remaining;
     }
     for (QueuedLoad queued : loads) {
@@ -214,11 +224,15 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private List<QueuedLoad> applyFailure(
-      LoadGroup group, List<QueuedLoad> loads, YardmasterException failure) {
+      RunningGroup running, List<QueuedLoad> loads, YardmasterException failure) {
+    if (running.getPredecessorsFinished().isCompletedExceptionally()) {
+      // Its commit was never sent, and the failure is not its own.
+      return loads;
+    }
     boolean reachedRowsetLimit = failure.getCode() == ErrorCode.OVERLOADED;
     boolean retryable =
         failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
-            && (reachedRowsetLimit || !group.isUniform());
+            && (reachedRowsetLimit || !running.getGroup().isUniform());
     return retryOrFailLoads(loads, retryable, failure);
   }
 

@@ -26,15 +26,17 @@ import java.util.concurrent.CompletableFuture;
 final class GroupWriter {
   private final TransactionContext context;
   private final KeyLookup lookup;
+  private final RunningGroup running;
   private final LoadGroup group;
   private final List<BufferedLoad> loads;
   private final long deadlineNanos;
   private volatile Map<LoadLabel, YardmasterException> failures = Map.of();
 
-  GroupWriter(TransactionContext context, KeyLookup lookup, LoadGroup group) {
+  GroupWriter(TransactionContext context, KeyLookup lookup, RunningGroup running) {
     this.context = context;
     this.lookup = lookup;
-    this.group = group;
+    this.running = running;
+    group = running.getGroup();
     loads = Lists.transform(group.getLoads(), QueuedLoad::load);
     // The latest deadline, so that one load with a short timeout cannot fail the others.
     deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
@@ -73,7 +75,11 @@ final class GroupWriter {
   }
 
   private CompletableFuture<CommitDecision> lookUpAndWriteRows(List<PartitionedRows> rows) {
-    return holdOtherCommits()
+    // Any commit between the lookup and its own would be a conflict.
+    running.markExclusive();
+    return running
+        .getPredecessorsFinished()
+        .thenCompose(_ -> holdOtherCommits())
         .thenComposeAsync(
             _ -> mergeAndWriteRows(PartitionedRows.concatenate(group.getSchema(), rows)),
             context.workers());
@@ -122,7 +128,8 @@ final class GroupWriter {
             .sum(),
         omittedRowCount);
     List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();
-    return LoadTransaction.commitRows(context, schema, chunks, labels, options, deadlineNanos);
+    return LoadTransaction.commitRows(
+        context, schema, chunks, labels, options, running.getPredecessorsFinished(), deadlineNanos);
   }
 
   /** Without its own partitions, a load would count as removed with those of another load. */

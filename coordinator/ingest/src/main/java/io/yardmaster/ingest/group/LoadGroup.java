@@ -55,10 +55,9 @@ final class LoadGroup {
       rowBytes += group.rowBytes;
       labelBytes += group.labelBytes;
     }
-    // A lookup holds all keys in memory, and a retry may need one for its sums.
-    boolean mayLookUpKeys = queued.load().newKeyTime() != null || queued.failureCount() > 0;
+    // A lookup holds all keys in memory.
     return labelBytes <= MAX_LABEL_BYTES
-        && rowBytes <= (mayLookUpKeys ? Chunk.MAX_BYTES : maxRowBytes);
+        && rowBytes <= (queued.mayLookUpKeys() ? Chunk.MAX_BYTES : maxRowBytes);
   }
 
   private static long getLabelBytes(QueuedLoad queued) {
@@ -110,6 +109,10 @@ final class LoadGroup {
   /** Keeps a later, smaller load from overtaking the one that did not fit. */
   void markFull() {
     full = true;
+  }
+
+  boolean isFull() {
+    return full;
   }
 
   void addLoad(QueuedLoad queued) {

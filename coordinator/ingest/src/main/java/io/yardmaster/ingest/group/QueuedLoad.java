@@ -16,6 +16,11 @@ record QueuedLoad(
     long arrivalNanos,
     int failureCount) {
 
+  /** A retry may follow a lookup of its sums that had a conflict or ran out of memory. */
+  boolean mayLookUpKeys() {
+    return load.newKeyTime() != null || failureCount > 0;
+  }
+
   QueuedLoad withFailureCounted() {
     return new QueuedLoad(load, result, sequenceNumber, arrivalNanos, failureCount + 1);
   }

@@ -16,8 +16,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The waiting groups of one table. A partition has at most one group between write and commit, and
- * its groups are dispatched in order. The loads that arrive meanwhile form the next group. Only a
+ * The groups of one table. A partition's groups start and commit in order, and the loads that
+ * arrive meanwhile form the next group. If writes are slow, those of several groups overlap. Only a
  * load that has seen concurrent arrivals makes a group wait for more.
  */
 final class TableQueue {
@@ -27,9 +27,15 @@ final class TableQueue {
   /** About the time of a write and a commit, which later loads would otherwise wait for. */
   private static final long MAX_LINGER_NANOS = Duration.ofMillis(8).toNanos();
 
+  /** A replica merges 16 rowsets a second, so overlapping writes never start more often. */
+  private static final long OVERLAP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos() / 16;
+
+  /** Per partition. At that interval, it hides writes of up to 250 ms. */
+  private static final int MAX_RUNNING_GROUP_COUNT = 4;
+
   private final long maxGroupBytes;
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
-  private final Set<Long> busyPartitionIds = new HashSet<>();
+  private final List<RunningGroup> runningGroups = new ArrayList<>();
   private long lastArrivalNanos;
   private boolean expectsArrivals;
 
@@ -57,13 +63,6 @@ final class TableQueue {
     joinedGroups.forEach(oldestGroup::mergeGroup);
     waitingGroups.removeAll(joinedGroups);
     oldestGroup.addLoad(queued);
-  }
-
-  /** Puts the loads of an aborted transaction back, ahead of those that arrived later. */
-  void returnLoads(List<QueuedLoad> loads) {
-    if (!loads.isEmpty()) {
-      regroupLoads(Stream.concat(loads.stream(), streamLoads()));
-    }
   }
 
   /** Removes the waiting loads for which {@code findResult} has a result, and completes them. */
@@ -96,10 +95,10 @@ final class TableQueue {
 
   /** Returns the groups that wait for no other group. */
   List<LoadGroup> findUnblockedGroups() {
-    Set<Long> blockedIds = new HashSet<>(busyPartitionIds);
+    Set<Long> blockedIds = new HashSet<>();
     List<LoadGroup> unblocked = new ArrayList<>();
     for (LoadGroup group : waitingGroups) {
-      if (Collections.disjoint(blockedIds, group.getPartitionIds())) {
+      if (Collections.disjoint(blockedIds, group.getPartitionIds()) && canOverlap(group)) {
         unblocked.add(group);
       }
       blockedIds.addAll(group.getPartitionIds());
@@ -116,13 +115,30 @@ final class TableQueue {
         : 0;
   }
 
-  void startGroup(LoadGroup group) {
-    waitingGroups.remove(group);
-    busyPartitionIds.addAll(group.getPartitionIds());
+  /** Returns how much longer {@code group} waits before it overlaps the running groups. */
+  long getOverlapDelayNanos(LoadGroup group, long nowNanos) {
+    List<RunningGroup> predecessors = listPredecessors(group);
+    return predecessors.isEmpty() || group.isFull()
+        ? 0
+        : predecessors.getLast().getStartNanos() + OVERLAP_INTERVAL_NANOS - nowNanos;
   }
 
-  void finishGroup(LoadGroup group) {
-    busyPartitionIds.removeAll(group.getPartitionIds());
+  RunningGroup startGroup(LoadGroup group, long nowNanos) {
+    waitingGroups.remove(group);
+    RunningGroup running = new RunningGroup(group, nowNanos, listPredecessors(group));
+    runningGroups.add(running);
+    return running;
+  }
+
+  /** Puts {@code retries} back, ahead of the loads that arrived later. */
+  void finishGroup(RunningGroup running, List<QueuedLoad> retries) {
+    runningGroups.remove(running);
+    if (!retries.isEmpty()) {
+      // The retries wait until the group's successors have returned their loads too.
+      runningGroups.forEach(RunningGroup::markExclusive);
+      regroupLoads(Stream.concat(retries.stream(), streamLoads()));
+    }
+    running.finish(/* isRepeated= */ !retries.isEmpty());
   }
 
   boolean hasWaitingGroups() {
@@ -130,7 +146,22 @@ final class TableQueue {
   }
 
   boolean isIdle() {
-    return waitingGroups.isEmpty() && busyPartitionIds.isEmpty();
+    return waitingGroups.isEmpty() && runningGroups.isEmpty();
+  }
+
+  private boolean canOverlap(LoadGroup group) {
+    List<RunningGroup> predecessors = listPredecessors(group);
+    return predecessors.isEmpty()
+        || (predecessors.size() < MAX_RUNNING_GROUP_COUNT
+            && !group.getFirstLoad().mayLookUpKeys()
+            && predecessors.stream().noneMatch(RunningGroup::isExclusive));
+  }
+
+  /** Returns the running groups that share a partition with {@code group}, oldest first. */
+  private List<RunningGroup> listPredecessors(LoadGroup group) {
+    return runningGroups.stream()
+        .filter(running -> running.getGroup().overlapsPartitions(group.getPartitionIds()))
+        .toList();
   }
 
   private Stream<QueuedLoad> streamLoads() {

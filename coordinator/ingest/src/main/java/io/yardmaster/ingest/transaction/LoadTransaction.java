@@ -53,6 +53,10 @@ public final class LoadTransaction {
   private final ReplicaWriter writer;
   private final @Nullable PrecommitRedoLogWriter redoLog;
   private WriteEffects effects = WriteEffects.NONE;
+
+  /** Completes on the event loop. */
+  private CompletableFuture<Void> commitPermit = CompletableFuture.allOf();
+
   private int chunkCount;
   private boolean ended;
   private PhaseTimes delayTimes = PhaseTimes.NONE;
@@ -108,17 +112,23 @@ public final class LoadTransaction {
         });
   }
 
-  /** Commits the rows of several loads in one new transaction. Never throws. */
+  /**
+   * Commits the rows of several loads in one new transaction. Never throws.
+   *
+   * @param commitPermit delays the commit, but not the writes; its failure aborts the transaction
+   */
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
       WriteSchema schema,
       List<? extends Chunk> chunks,
       List<LoadLabel> labels,
       CommitOptions options,
+      CompletableFuture<Void> commitPermit,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema, options.twoPhase())
         .thenComposeAsync(
             transaction -> {
+              transaction.commitPermit = commitPermit;
               CompletableFuture<Void> written = CompletableFuture.allOf();
               for (Chunk chunk : chunks.subList(0, chunks.size() - 1)) {
                 written =
@@ -157,6 +167,7 @@ public final class LoadTransaction {
     return abortOnFailure(
         sendChunk(lastChunk, /* last= */ true, deadlineNanos)
             .thenCompose(_ -> writer.awaitMajority())
+            .thenCompose(_ -> commitPermit)
             .thenCompose(_ -> backUpAndCommit(() -> createCommit(labels, options), deadlineNanos)));
   }
 

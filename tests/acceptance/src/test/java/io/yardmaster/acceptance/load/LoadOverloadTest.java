@@ -1,11 +1,9 @@
 package io.yardmaster.acceptance.load;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import io.yardmaster.acceptance.issues.ChunkedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.acceptance.issues.ChunkedRequest;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
 import java.time.Duration;
@@ -14,8 +12,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -3,7 +3,6 @@ package io.yardmaster.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
@@ -76,7 +75,7 @@ public final class CoordinatorHost extends Host {
   protected void initializeProcess() {
     VirtualProcess process = getProcess();
     RandomGenerator random = scheduler.getRandom();
-    MeterRegistry meters = new CompositeMeterRegistry();
+    MeterRegistry meters = new EventCountingRegistry(scheduler);
     VirtualTransport transport = new VirtualTransport(scheduler, cluster, this);
     MetadataStateMachine stateMachine = new MetadataStateMachine(new MemoryStore());
     JournalMember journal = cluster.getJournal().startMember(this, stateMachine);
