@@ -103,7 +103,7 @@ public final class LoadMemory {
     long firstChunkBytes = Math.min(byteCount, MIN_CHUNK_BYTES);
     long minBytes = estimateBytes(firstChunkBytes, firstChunkBytes);
     long preferredBytes =
-        byteCount <= pool.getMaxBufferBytes() && rowHolder != null && rowHolder.canJoinGroup()
+        (byteCount <= pool.getMaxBufferBytes() && canJoinGroup())
             ? estimateBytes(byteCount, firstChunkBytes)
             : minBytes;
     if (!tryGrowAtOnce(preferredBytes)) {
@@ -187,7 +187,7 @@ public final class LoadMemory {
 
   /** Makes room for more buffered rows. Returns false if the load must write them instead. */
   boolean tryGrowChunk() {
-    return rowHolder != null && rowHolder.canJoinGroup() ? tryGrowBuffer() : tryDoubleChunk();
+    return canJoinGroup() ? tryGrowBuffer() : tryDoubleChunk();
   }
 
   /** Returns what a load has reserved for a group, after it has written its rows as chunks. */
@@ -299,6 +299,10 @@ public final class LoadMemory {
   private void shrinkTo(long totalBytes) {
     reservation.shrinkTo(totalBytes);
     reservedBytes = Math.min(reservedBytes, totalBytes);
+  }
+
+  private boolean canJoinGroup() {
+    return rowHolder != null && rowHolder.canJoinGroup();
   }
 
   /** Returns whether a refusal would waste the work that has been spent on the load. */

@@ -87,7 +87,10 @@ public final class LoadService {
         new GroupCommitter(context, lookup, memoryPool.getMaxGroupBytes());
     LoadForwarder forwarder =
         new LoadForwarder(
-            context, groupCommitter, new ReservingCommitter(memoryPool, groupCommitter));
+            context,
+            groupCommitter,
+            new ReservingCommitter(memoryPool, groupCommitter),
+            memoryPool.getMaxGroupBytes());
     dispatcher =
         new LoadDispatcher(
             lookup,

@@ -82,7 +82,10 @@ final class FakeCluster implements ClusterHealth, PeerClient {
       contexts.add(context);
       services.add(
           new LoadService(
-              context, new Admission(settings, context.meterRegistry(), loop), loop, random));
+              context,
+              new Admission(settings, context.meterRegistry(), loop, /* heapBytes= */ 8L << 30),
+              loop,
+              random));
     }
   }
 

@@ -91,7 +91,7 @@ class LoadMemoryTest {
     CompletableFuture<Void> admitted =
         CompletableFuture.runAsync(() -> twoPhase.expectInput(Long.MAX_VALUE));
     while (!pool.getQueue().hasWaiters() && !admitted.isDone()) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     assertThatThrownBy(() -> memory.expectInput(Long.MAX_VALUE))
         .hasMessageContaining("resource=loads, reason=queue_timeout");

@@ -43,7 +43,8 @@ final class TransactionBacklog {
     double excessNanos =
         durationNanos - BASELINE_TOLERANCE * updateBaseline(durationNanos, nowNanos);
     groupCount =
-        getGroupCount(nowNanos) + Math.clamp(excessNanos, 0, MAX_COUNTED_NANOS) / AVERAGING_NANOS;
+        getGroupCount(nowNanos)
+            + Math.clamp(excessNanos, 0, (double) MAX_COUNTED_NANOS) / AVERAGING_NANOS;
     updateNanos = nowNanos;
   }
 

@@ -6,7 +6,6 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
-import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -19,9 +18,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends all small loads of a table to one live coordinator, so that they form one group there and
- * not one on each. Safety never depends on it: if a forward is not answered, the load is committed
- * here under the same attempt id, and its label lets only one of the two take effect. Thread-safe.
+ * Sends the buffered loads of a table to one live coordinator, or to a few at a high byte rate, so
+ * that they form one group there and not one on each. Safety never depends on it: if a forward is
+ * not answered, the load is committed here under the same attempt id, and its label lets only one
+ * of the two take effect. Thread-safe.
  */
 public final class LoadForwarder implements LoadCommitter {
   private static final RpcMethod<ForwardedLoad, ForwardReply> FORWARD =
@@ -32,13 +32,21 @@ public final class LoadForwarder implements LoadCommitter {
           PeerTrafficClass.FORWARD);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
+  /** An owner at feature level 3 may write a load as one item, which must fit a frame (N4). */
+  private static final long MAX_FORWARDED_BYTES = 8 << 20;
+
   private final TransactionContext context;
   private final LoadCommitter localCommitter;
   private final TableOwnership ownership;
+  private final OwnerCounts ownerCounts;
 
   /** {@code forwardCommitter} takes the loads that other coordinators send here. */
   public LoadForwarder(
-      TransactionContext context, LoadCommitter localCommitter, LoadCommitter forwardCommitter) {
+      TransactionContext context,
+      LoadCommitter localCommitter,
+      LoadCommitter forwardCommitter,
+      long maxGroupBytes) {
+    ownerCounts = new OwnerCounts(maxGroupBytes);
     this.context = context;
     this.localCommitter = localCommitter;
     ownership = new TableOwnership(context.cluster());
@@ -47,9 +55,15 @@ public final class LoadForwarder implements LoadCommitter {
 
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
-    Optional<String> owner = ownership.findRemoteOwner(load.schema().tableId());
-    // An owner at feature level 3 may write each load as a single chunk.
-    if (owner.isEmpty() || load.rows().byteCount() > Chunk.MAX_BYTES) {
+    long tableId = load.schema().tableId();
+    int ownerCount =
+        ownerCounts.recordLoad(
+            tableId,
+            load.rows().byteCount(),
+            context.cluster().health().getLiveCoordinators().size(),
+            context.loop().nanoTime());
+    Optional<String> owner = ownership.findRemoteOwner(tableId, ownerCount);
+    if (owner.isEmpty() || load.rows().byteCount() > MAX_FORWARDED_BYTES) {
       return localCommitter.commitLoad(load);
     }
     long startNanos = context.loop().nanoTime();

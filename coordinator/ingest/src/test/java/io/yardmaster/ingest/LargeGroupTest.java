@@ -1,0 +1,71 @@
+package io.yardmaster.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.protocol.Frames;
+import io.yardmaster.protocol.WriteRowsRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Loads of several MiB into a single tablet, whose group is larger than a frame. */
+class LargeGroupTest {
+  /** 6.4 MB. */
+  private static final int ROW_COUNT = 400_000;
+
+  private static final int LOAD_COUNT = 4;
+
+  private final FakeCluster cluster = new FakeCluster(1, 3);
+  private final Table table = cluster.master.createTable(1, 1, cluster.random);
+
+  @Test
+  void writesOneTransactionInArrivalOrderWithinFrameLimit() {
+    List<WriteRowsRequest> writes = new ArrayList<>();
+    cluster.nodes.getFirst().writeListener = writes::add;
+
+    List<CompletableFuture<LoadResult>> results =
+        IntStream.range(0, LOAD_COUNT).mapToObj(this::submitLoad).toList();
+    cluster.loop.advanceMillis(1_000);
+
+    assertThat(results).allMatch(result -> !result.resultNow().duplicate());
+    assertThat(cluster.master.acceptedCommits)
+        .extracting(Commit::getLabelsCount)
+        .containsExactly(LOAD_COUNT);
+    assertThat(writes).allMatch(write -> write.getSerializedSize() < Frames.MAX_FRAME_BYTES);
+    long[] writtenIds =
+        writes.stream()
+            .flatMap(write -> write.getItemsList().stream())
+            .filter(item -> item.hasBatch())
+            .map(item -> BatchCodec.decode(item.getBatch(), List.of(Types.BIGINT, Types.BIGINT)))
+            .flatMapToLong(
+                rows -> Arrays.stream(rows.getColumn(1).getSlots(), 0, rows.getRowCount()))
+            .toArray();
+    assertThat(Arrays.mismatch(writtenIds, LongStream.range(0, LOAD_COUNT * ROW_COUNT).toArray()))
+        .isEqualTo(-1);
+  }
+
+  private CompletableFuture<LoadResult> submitLoad(int index) {
+    long firstId = (long) index * ROW_COUNT;
+    try (Load load =
+        cluster.getService(0).beginLoad(LoadRequest.builder(table, "loader").build())) {
+      load.appendRows(
+          Batch.of(
+              ROW_COUNT,
+              Vector.wrap(Types.BIGINT, new long[ROW_COUNT]),
+              Vector.wrap(Types.BIGINT, LongStream.range(firstId, firstId + ROW_COUNT).toArray())));
+      load.setConcurrentArrivals(true);
+      return load.commit();
+    }
+  }
+}
