@@ -13,6 +13,7 @@ import io.yardmaster.ingest.lookup.ReadValidator;
 import io.yardmaster.ingest.lookup.RowSizeRule;
 import io.yardmaster.ingest.lookup.RowSizeTracker;
 import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
+import io.yardmaster.ingest.row.InputColumn;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -37,9 +38,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,7 +199,11 @@ public final class Load implements AutoCloseable {
               throw new YardmasterException(
                   ErrorCode.INVALID_DATA, "Row %d: %s".formatted(firstRowNumber + row, reason));
             });
-    appendConvertedRows(convertRows(slice, selection), selection);
+    List<InputColumn> columns =
+        IntStream.range(0, slice.getColumnCount())
+            .<InputColumn>mapToObj(index -> new InputColumn.Computed(slice.getColumn(index)))
+            .toList();
+    appendConvertedRows(convertRows(slice.getRowCount(), columns, selection), selection);
   }
 
   /** Returns the account to which the caller adds what it holds for reading the input. */
@@ -212,9 +219,12 @@ public final class Load implements AutoCloseable {
         Batch.TARGET_ROW_COUNT);
   }
 
-  /** The first half of {@link #appendRows}: returns the written columns, in the table's order. */
-  public Batch convertRows(Batch rows, RowSelection selection) {
-    return converter.convertRows(rows, selection);
+  /**
+   * The first half of {@link #appendRows}: returns the written columns, in the table's order. Other
+   * threads may call it too, but not during {@link #addColumn}.
+   */
+  public Batch convertRows(int rowCount, List<InputColumn> columns, RowSelection selection) {
+    return converter.convertRows(rowCount, columns, selection);
   }
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */

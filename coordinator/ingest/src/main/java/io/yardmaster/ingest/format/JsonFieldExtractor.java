@@ -2,18 +2,16 @@ package io.yardmaster.ingest.format;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.yardmaster.ingest.format.InputFields.Target;
+import io.yardmaster.ingest.format.JsonKeyCache.Key;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +22,7 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extracts the fields of a row from a token stream in one pass, by walking a trie of their paths.
+ * Extracts the fields of a row in one pass, by walking a trie of their paths.
  * Numbers keep their exact text, and an object or array becomes its JSON text.
  */
 final class JsonFieldExtractor {
@@ -35,8 +33,15 @@ final class JsonFieldExtractor {
 
   private static final class TrieNode {
     final Map<Step, TrieNode> children = new HashMap<>();
-    final List<Integer> fieldIndexes = new ArrayList<>(1);
+    int[] fieldIndexes = {};
     boolean isFormerName;
+
+    /** Resolves keys to {@link #children}. Null until an object is read here. */
+    @Nullable JsonKeyCache<TrieNode> keys;
+
+    void addField(int fieldIndex) {
+      fieldIndexes = Ints.concat(fieldIndexes, new int[] {fieldIndex});
+    }
   }
 
   private final RowConsumer consumer;
@@ -47,12 +52,15 @@ final class JsonFieldExtractor {
   private final BitSet fieldsByFormerName = new BitSet(0);
   private final List<String> unknownKeys = new ArrayList<>();
   private final Map<String, int[]> similarFieldsByKey = new HashMap<>();
+  private final TextBuffer markerText = new TextBuffer();
   private InputFields fields;
+  private Target[] targets;
   private @Nullable String rejectionReason;
 
   JsonFieldExtractor(InputFields fields, List<JsonPath> paths, RowConsumer consumer) {
     this.consumer = consumer;
     this.fields = fields;
+    targets = fields.targets().toArray(Target[]::new);
     this.paths = paths;
     matchesByName = paths.isEmpty();
     row = new TextRow(fields.getCount());
@@ -62,7 +70,7 @@ final class JsonFieldExtractor {
           matchesByName ? List.of(toStep(fields.names().get(i))) : paths.get(i).steps()) {
         node = node.children.computeIfAbsent(step, _ -> new TrieNode());
       }
-      node.fieldIndexes.add(i);
+      node.addField(i);
       if (!matchesByName
           && Iterables.getLast(paths.get(i).steps(), null) instanceof Member(String key)
           && InputFields.isDeleteMarker(key)) {
@@ -71,13 +79,13 @@ final class JsonFieldExtractor {
     }
   }
 
-  /** Consumes the whole value at the parser's current token, also if it is not a valid row. */
-  TextRow extractRow(JsonParser parser) throws IOException, InvalidRowException {
+  /** Consumes the whole value at the scanner's position, also if it is not a valid row. */
+  TextRow extractRow(JsonScanner scanner) throws IOException, InvalidRowException {
     row.clear();
     fieldsByFormerName.clear();
     unknownKeys.clear();
     rejectionReason = null;
-    visitValue(parser, root);
+    visitValue(scanner, root);
     checkRow();
     return row;
   }
@@ -95,138 +103,144 @@ final class JsonFieldExtractor {
     return new Member(matchesByName ? key.toLowerCase(Locale.ROOT) : key);
   }
 
-  /** Most keys are in lower case already. */
-  private @Nullable TrieNode findMember(TrieNode node, String key) {
-    TrieNode child = node.children.get(new Member(key));
-    return child == null ? node.children.get(toStep(key)) : child;
-  }
-
   private @Nullable TrieNode resolveKey(String key) {
     RowConsumer.ResolvedField field = consumer.resolveKey(key).orElse(null);
     if (field == null) {
       return null;
     }
     fields = field.fields();
-    row.growTo(fields.getCount());
+    targets = fields.targets().toArray(Target[]::new);
+    row.cells = Arrays.copyOf(row.cells, fields.getCount());
     similarFieldsByKey.clear();
     TrieNode node = new TrieNode();
-    node.fieldIndexes.add(field.index());
+    node.addField(field.index());
     node.isFormerName = field.isFormerName();
     root.children.put(toStep(key), node);
+    root.keys = null;
     return node;
   }
 
-  private void visitValue(JsonParser parser, @Nullable TrieNode node) throws IOException {
+  private void visitValue(JsonScanner scanner, @Nullable TrieNode node) throws IOException {
     if (node == null) {
-      parser.skipChildren();
-      return;
-    }
-    if (node.fieldIndexes.isEmpty()) {
-      visitChildren(parser, node);
-      return;
-    }
-    JsonToken token = parser.currentToken();
-    String text;
-    if (token.isStructStart()) {
-      text = copyStructure(parser);
-      if (!node.children.isEmpty()) {
-        try (JsonParser copy = JsonRowReader.FACTORY.createParser(text)) {
-          copy.nextToken();
-
-          String earlierMarker = row.getUnreadDeleteMarker();
-          visitChildren(copy, node);
-          if (node.fieldIndexes.stream().anyMatch(consumer::treatsMarkerAsData)) {
-            row.setUnreadDeleteMarker(earlierMarker);
-          }
-        }
-      }
+      scanner.skipValue();
+    } else if (node.fieldIndexes.length == 0) {
+      visitChildren(scanner, node);
     } else {
-      text = token == JsonToken.VALUE_NULL ? null : parser.getText();
+      readFields(scanner, node);
+    }
+  }
+
+  private void readFields(JsonScanner scanner, TrieNode node) throws IOException {
+    int offset = row.text.length;
+    int kind = scanner.readValue(row.text);
+    long cell = Cells.createCell(kind, offset, row.text.length - offset);
+    if (kind == Cells.TEXT && !node.children.isEmpty()) {
+      visitCopiedChildren(node, offset);
     }
     for (int fieldIndex : node.fieldIndexes) {
-      if (node.isFormerName && row.isPresent(fieldIndex)) {
+      if (!row.isPresent(fieldIndex)) {
+        row.presentCount++;
+        if (node.isFormerName) {
+          fieldsByFormerName.set(fieldIndex);
+        }
+      } else if (node.isFormerName) {
+        row.text.length = offset;
         continue;
+      } else if (fieldsByFormerName.get(fieldIndex)) {
+        fieldsByFormerName.clear(fieldIndex);
+      } else {
+        rejectField("several keys match column %s; choose one in the header jsonpaths", fieldIndex);
       }
-      boolean isRepeated = row.isPresent(fieldIndex) && !fieldsByFormerName.get(fieldIndex);
-      fieldsByFormerName.set(fieldIndex, node.isFormerName);
-      if (isRepeated) {
-        rejectionReason =
-            "several keys match column %s; choose one in the header jsonpaths"
-                .formatted(fields.names().get(fieldIndex));
-      } else if (text != null && hasUnpairedSurrogate(text)) {
-        rejectionReason =
-            "column %s has a value with an unpaired surrogate"
-                .formatted(fields.names().get(fieldIndex));
+      if (scanner.hasUnpairedSurrogate()) {
+        rejectField("column %s has a value with an unpaired surrogate", fieldIndex);
       }
-      row.setJsonValue(
-          fieldIndex,
-          text == null ? null : new JsonValue(token, text),
-          fields.targets().get(fieldIndex));
-    }
-    checkLength(row.getLength());
-  }
-
-  private void visitChildren(JsonParser parser, TrieNode node) throws IOException {
-    if (parser.isExpectedStartObjectToken()) {
-      for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-        TrieNode child = findMember(node, key);
-        if (child == null && node == root && matchesByName) {
-          child = resolveKey(key);
-        }
-        if (child == null
-            && unknownKeys.size() < MAX_TRACKED_UNKNOWN_KEYS
-            && key.length() <= MAX_COMPARED_KEY_LENGTH) {
-          unknownKeys.add(key);
-        }
-        parser.nextToken();
-        if (child == null && marksDeletion(key, parser)) {
-          row.setUnreadDeleteMarker(key);
-        }
-        visitValue(parser, child);
-      }
-    } else if (parser.isExpectedStartArrayToken()) {
-      for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
-        visitValue(parser, node.children.get(new Index(i)));
+      long formatted = row.formatJsonCell(cell, targets[fieldIndex]);
+      row.cells[fieldIndex] = formatted;
+      row.length += Cells.getLength(formatted);
+      if (row.length > TextRow.MAX_BYTES) {
+        throw JsonSyntaxException.createRowLimitError();
       }
     }
   }
 
-  /** A delete that is loaded as a row would overwrite the stored values with NULL. */
-  static boolean marksDeletion(String key, JsonParser parser) throws IOException {
-    return InputFields.isDeleteMarker(key) && InputFields.marksDeletion(parser.getText());
+  private void rejectField(String template, int fieldIndex) {
+    rejectionReason = template.formatted(fields.names().get(fieldIndex));
   }
 
-  private static String copyStructure(JsonParser parser) throws IOException {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = JsonRowReader.FACTORY.createGenerator(text)) {
-      int depth = 0;
-      do {
-        JsonToken token = parser.currentToken();
-        if (token.isNumeric()) {
-          generator.writeNumber(parser.getText());
+  /** Reads the fields within the value that the row's text has from {@code offset}. */
+  private void visitCopiedChildren(TrieNode node, int offset) throws IOException {
+    JsonScanner copy = new JsonScanner();
+    copy.open(row.text.bytes, offset, row.text.length);
+    String earlierMarker = row.unreadDeleteMarker;
+    visitChildren(copy, node);
+    if (Arrays.stream(node.fieldIndexes).anyMatch(consumer::treatsMarkerAsData)) {
+      row.unreadDeleteMarker = earlierMarker;
+    }
+  }
+
+  private void visitChildren(JsonScanner scanner, TrieNode node) throws IOException {
+    int first = scanner.peekToken();
+    if (first == '{') {
+      Key<TrieNode> key = null;
+      for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement('}')) {
+        key = getKeys(node).readKey(scanner, key);
+        TrieNode child = key.value;
+        if (child != null && child.fieldIndexes.length > 0) {
+          readFields(scanner, child);
         } else {
-          generator.copyCurrentEvent(parser);
+          key = visitOtherMember(scanner, node, key);
         }
-        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-        checkLength(text.getBuffer().length());
-      } while (depth > 0 && parser.nextToken() != null);
-    }
-    return text.toString();
-  }
-
-  private static boolean hasUnpairedSurrogate(String text) {
-    try {
-      int _ = Utf8.encodedLength(text);
-      return false;
-    } catch (IllegalArgumentException _) {
-      return true;
+      }
+    } else if (first == '[') {
+      int index = 0;
+      for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement(']')) {
+        visitValue(scanner, node.children.get(new Index(index++)));
+      }
+    } else {
+      scanner.skipValue();
     }
   }
 
-  private static void checkLength(int length) throws StreamConstraintsException {
-    if (length > TextRow.MAX_BYTES) {
-      throw new StreamConstraintsException("the row exceeds maxRowBytes=" + TextRow.MAX_BYTES);
+  private JsonKeyCache<TrieNode> getKeys(TrieNode node) {
+    if (node.keys == null) {
+      node.keys = new JsonKeyCache<>(node.children.size(), key -> node.children.get(toStep(key)));
     }
+    return node.keys;
+  }
+
+  /** Reads a member that is no field so far. Returns {@code key}, unless it is now outdated. */
+  private @Nullable Key<TrieNode> visitOtherMember(
+      JsonScanner scanner, TrieNode node, Key<TrieNode> key) throws IOException {
+    if (key.value != null) {
+      visitChildren(scanner, key.value);
+      return key;
+    }
+    TrieNode child = node == root && matchesByName ? resolveKey(key.name) : null;
+    if (child != null) {
+      readFields(scanner, child);
+      return null;
+    }
+    if (unknownKeys.size() < MAX_TRACKED_UNKNOWN_KEYS
+        && key.name.length() <= MAX_COMPARED_KEY_LENGTH) {
+      unknownKeys.add(key.name);
+    }
+    if (!key.isDeleteMarker) {
+      row.unknownKey = row.unknownKey == null ? key.name : row.unknownKey;
+      scanner.skipValue();
+    } else if (readDeleteMarker(scanner)) {
+      row.unreadDeleteMarker = key.name;
+    }
+    return key;
+  }
+
+  /**
+   * Consumes the value of a delete marker, and returns whether it deletes its row. A deletion that
+   * is loaded as a row would overwrite the stored values with NULL.
+   */
+  boolean readDeleteMarker(JsonScanner scanner) throws IOException {
+    markerText.length = 0;
+    return scanner.readValue(markerText) == Cells.JSON_TRUE
+        || InputFields.marksDeletion(markerText.decodeFrom(0));
   }
 
   /**
@@ -234,7 +248,7 @@ final class JsonFieldExtractor {
    * key that resembles a missing column is a misspelling, which would silently load NULL.
    */
   private void checkRow() throws InvalidRowException {
-    if (row.isEmpty()) {
+    if (row.presentCount == 0) {
       throw new InvalidRowException(
           "the JSON value with the keys %s has none of the fields %s; check jsonpaths and json_root"
               .formatted(
@@ -243,6 +257,9 @@ final class JsonFieldExtractor {
     }
     if (rejectionReason != null) {
       throw new InvalidRowException(rejectionReason);
+    }
+    if (row.isComplete()) {
+      return;
     }
     if (!matchesByName) {
       checkKeyPaths();

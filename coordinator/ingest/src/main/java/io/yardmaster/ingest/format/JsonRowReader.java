@@ -1,12 +1,5 @@
 package io.yardmaster.ingest.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.InputFormat.Json;
@@ -15,39 +8,23 @@ import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CodingErrorAction;
 import java.util.List;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows in one JSON body. It streams, so an outer array can have any size. */
 final class JsonRowReader {
-  /**
-   * A table of canonical keys would retain every key of every load. Without one, Jackson parses
-   * only characters, and would silently replace malformed bytes.
-   */
-  static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxStringLength(TextRow.MAX_BYTES)
-                  .maxNestingDepth(100)
-                  .build())
-          .build();
-
   private final Json format;
   private final RowConsumer consumer;
   private final JsonFieldExtractor extractor;
   private final boolean arraysHoldRows;
+  private final JsonScanner scanner = new JsonScanner();
+  private final TextBuffer keyText = new TextBuffer();
 
-  /** The current line if the body is read by line, otherwise 0. */
-  private long currentLineNumber;
+  /** Null unless the body is read by line. */
+  private @Nullable LineReader lines;
 
-  /** The current line, until all of it is known to be valid JSON. */
-  private @Nullable String uncheckedLine;
+  /** Whether the current line can still be filtered, because it has passed on no row. */
+  private boolean isLineUnchecked;
 
   private long rowCount;
 
@@ -69,96 +46,102 @@ final class JsonRowReader {
 
   void readRows(InputStream input) throws IOException {
     String lineDelimiter = format.lineDelimiter();
-    if (lineDelimiter != null) {
-      readLines(new LineReader(input, lineDelimiter));
+    try {
+      if (lineDelimiter == null) {
+        scanner.open(input);
+        scanner.skipByteOrderMark();
+        readDocuments();
+      } else {
+        lines = new LineReader(input, lineDelimiter);
+        while (lines.readLinePrefix()) {
+          readLine(lines);
+        }
+      }
+    } catch (JsonSyntaxException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_DATA,
+          "Line %d: invalid JSON: %s".formatted(getLineNumber(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** A line above the row limit, such as an array of many rows, streams and is never filtered. */
+  private void readLine(LineReader line) throws IOException {
+    isLineUnchecked = !line.isTruncated();
+    if (line.isTruncated()) {
+      scanner.open(line.openLine());
+      readDocuments();
       return;
     }
-    // NUL is invalid anywhere in JSON, so a malformed byte becomes a syntax error with its line.
-    CharsetDecoder decoder =
-        UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
-    try (JsonParser parser =
-        FACTORY.createParser(
-            new InputStreamReader(BOMInputStream.builder().setInputStream(input).get(), decoder))) {
-      try {
-        readDocuments(parser);
-      } catch (JsonProcessingException e) {
-        throw createSyntaxError(parser.currentLocation().getLineNr(), e);
+    try {
+      line.checkEncoding();
+      scanner.open(line.getBytes(), line.getStart(), line.getEnd());
+      readDocuments();
+    } catch (InvalidRowException e) {
+      consumer.rejectRow(line.getLineNumber(), e.getReason(), line.decodeLine());
+    } catch (JsonSyntaxException e) {
+      if (!isLineUnchecked) {
+        // A later row exceeds a limit, and the line's earlier rows are accepted already.
+        throw e;
       }
+      consumer.rejectRow(
+          line.getLineNumber(),
+          "invalid JSON with read_json_by_line:true: " + e.getMessage(),
+          line.decodeLine());
     }
   }
 
-  private void readLines(LineReader lines) throws IOException {
-    for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
-      currentLineNumber = lines.getLineNumber();
-      uncheckedLine = line.toString();
-      try (JsonParser parser = FACTORY.createParser(uncheckedLine)) {
-        lines.checkEncoding();
-        readDocuments(parser);
-      } catch (InvalidRowException e) {
-        consumer.rejectRow(currentLineNumber, e.getReason(), line.toString());
-      } catch (JsonProcessingException e) {
-        if (uncheckedLine == null) {
-          // A later row exceeds a limit, and the line's earlier rows are accepted already.
-          throw createSyntaxError(currentLineNumber, e);
-        }
-        consumer.rejectRow(
-            currentLineNumber,
-            "invalid JSON with read_json_by_line:true: " + describeError(e),
-            line.toString());
-      }
-    }
-  }
-
-  private void readDocuments(JsonParser parser) throws IOException {
+  private void readDocuments() throws IOException {
     List<Step> root = format.root().steps();
-    while (parser.nextToken() != null) {
-      if (!root.isEmpty() && !startsWithIndex(root) && parser.isExpectedStartArrayToken()) {
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          readDocument(parser, root);
+    while (!scanner.isAtEnd()) {
+      if (!root.isEmpty() && !startsWithIndex(root) && scanner.peekToken() == '[') {
+        for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement(']')) {
+          readDocument(root);
         }
       } else {
-        readDocument(parser, root);
+        readDocument(root);
       }
     }
   }
 
-  private void readDocument(JsonParser parser, List<Step> root) throws IOException {
-    if (!followPath(parser, root)) {
-      checkRestOfLine(parser);
-      consumer.rejectRow(getLineNumber(parser), "the JSON document has no value at json_root", "");
+  private void readDocument(List<Step> root) throws IOException {
+    if (!followPath(root)) {
+      long lineNumber = getLineNumber();
+      checkRestOfLine();
+      consumer.rejectRow(lineNumber, "the JSON document has no value at json_root", "");
     }
   }
 
-  /** Consumes the current value, reads the rows at {@code path}, and returns whether it exists. */
-  private boolean followPath(JsonParser parser, List<Step> path) throws IOException {
+  /** Consumes the next value, reads the rows at {@code path}, and returns whether it exists. */
+  private boolean followPath(List<Step> path) throws IOException {
+    int first = scanner.peekToken();
     if (path.isEmpty()) {
-      if (arraysHoldRows && parser.isExpectedStartArrayToken()) {
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          readRow(parser);
+      if (arraysHoldRows && first == '[') {
+        for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement(']')) {
+          readRow();
         }
       } else {
-        readRow(parser);
+        readRow();
       }
       return true;
+    }
+    if (first != '{' && first != '[') {
+      scanner.skipValue();
+      return false;
     }
     boolean found = false;
     long previousRowCount = rowCount;
     String deleteMarker = null;
-    if (parser.currentToken().isStructStart()) {
-      for (int i = 0; !parser.nextToken().isStructEnd(); i++) {
-        Step step = new Index(i);
-        if (parser.currentToken() == JsonToken.FIELD_NAME) {
-          step = new Member(parser.currentName());
-          parser.nextToken();
-        }
-        if (step.equals(path.getFirst())) {
-          found |= followPath(parser, path.subList(1, path.size()));
-        } else {
-          if (step instanceof Member(String key) && JsonFieldExtractor.marksDeletion(key, parser)) {
-            deleteMarker = key;
-          }
-          parser.skipChildren();
-        }
+    char closing = first == '{' ? '}' : ']';
+    int index = 0;
+    for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement(closing)) {
+      Step step = first == '{' ? readMember() : new Index(index++);
+      if (step.equals(path.getFirst())) {
+        found |= followPath(path.subList(1, path.size()));
+      } else if (step instanceof Member(String key) && InputFields.isDeleteMarker(key)) {
+        deleteMarker = extractor.readDeleteMarker(scanner) ? key : deleteMarker;
+      } else {
+        scanner.skipValue();
       }
     }
     if (deleteMarker != null) {
@@ -167,15 +150,22 @@ final class JsonRowReader {
     return found;
   }
 
-  private void readRow(JsonParser parser) throws IOException {
-    long lineNumber = getLineNumber(parser);
+  private Step readMember() throws IOException {
+    keyText.length = 0;
+    scanner.readKey(keyText);
+    return new Member(keyText.decodeFrom(0));
+  }
+
+  private void readRow() throws IOException {
+    int _ = scanner.peekToken();
+    long lineNumber = getLineNumber();
     rowCount++;
     try {
-      TextRow row = extractor.extractRow(parser);
-      checkRestOfLine(parser);
+      TextRow row = extractor.extractRow(scanner);
+      checkRestOfLine();
       consumer.acceptRow(lineNumber, row);
     } catch (InvalidRowException e) {
-      checkRestOfLine(parser);
+      checkRestOfLine();
       consumer.rejectRow(lineNumber, e.getReason(), extractor.describeRow());
     }
   }
@@ -184,40 +174,22 @@ final class JsonRowReader {
    * Throws before a malformed line passes on its first row, so that it can be filtered as a whole.
    * The usual line ends with that row, and is parsed only once.
    */
-  private void checkRestOfLine(JsonParser parser) throws IOException {
-    String line = uncheckedLine;
-    if (line != null
-        && (!parser.getParsingContext().inRoot()
-            || parser.currentLocation().getCharOffset() != line.length())) {
-      try (JsonParser lookAhead = FACTORY.createParser(line)) {
-        while (lookAhead.nextToken() != null) {
-          lookAhead.skipChildren();
-        }
+  private void checkRestOfLine() throws IOException {
+    if (isLineUnchecked && lines != null && !scanner.isAtEnd()) {
+      JsonScanner lookAhead = new JsonScanner();
+      lookAhead.open(lines.getBytes(), lines.getStart(), lines.getEnd());
+      while (!lookAhead.isAtEnd()) {
+        lookAhead.skipValue();
       }
     }
-    uncheckedLine = null;
+    isLineUnchecked = false;
   }
 
-  private long getLineNumber(JsonParser parser) {
-    return currentLineNumber > 0 ? currentLineNumber : parser.currentTokenLocation().getLineNr();
+  private long getLineNumber() {
+    return lines == null ? scanner.getLineNumber() : lines.getLineNumber();
   }
 
   private static boolean startsWithIndex(List<Step> path) {
     return !path.isEmpty() && path.getFirst() instanceof Index;
-  }
-
-  /** Leaves out Jackson's advice on its own options, which a client cannot set. */
-  private static String describeError(JsonProcessingException error) {
-    String message = error.getOriginalMessage();
-    return message.contains("code 0)")
-        ? "the text is not valid UTF-8, or has an unescaped NUL"
-        : message.replaceFirst("(: enable `| \\(not recognized as one).*", "");
-  }
-
-  private static YardmasterException createSyntaxError(long line, JsonProcessingException cause) {
-    return new YardmasterException(
-        ErrorCode.INVALID_DATA,
-        "Line %d: invalid JSON: %s".formatted(line, describeError(cause)),
-        cause);
   }
 }

@@ -1,9 +1,7 @@
 package io.yardmaster.ingest.format;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 
@@ -12,39 +10,50 @@ public final class JsonText {
   /** JSON functions read a deeper document as NULL. */
   public static final int MAX_DEPTH = 100;
 
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-          .build();
-
   private JsonText() {}
 
   /** Returns whether {@code text} is exactly one JSON value within the limits. */
   public static boolean isValid(String text) {
-    return isDocument(text, /* ignoresLimits= */ false);
+    TextBuffer utf8 = new TextBuffer();
+    utf8.appendBytes(text.getBytes(UTF_8));
+    return isValid(utf8.bytes, 0, utf8.length);
   }
 
-  private static boolean isDocument(String text, boolean ignoresLimits) {
-    try (JsonParser parser = FACTORY.createParser(text)) {
-      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
-    } catch (IOException e) {
-      return ignoresLimits && e instanceof StreamConstraintsException;
+  /** Like {@link #isValid(String)}, for a range of the bytes of a {@link TextColumn}. */
+  public static boolean isValid(byte[] bytes, int start, int end) {
+    JsonScanner scanner = new JsonScanner();
+    scanner.open(bytes, start, end);
+    try {
+      scanner.skipValue();
+      return scanner.isAtEnd();
+    } catch (IOException _) {
+      return false;
     }
   }
 
   /**
-   * Returns the document that a string in a JSON body stands for. Connectors send a document as the
-   * string of its text, so a serialized object, array or string is not quoted again.
+   * Returns whether the content of a string in a JSON body is stored as a document. Connectors send
+   * a document as the string of its text, so a serialized object, array or string is not quoted
+   * again. One that exceeds a limit counts too, and is then rejected.
    */
-  static String convertString(String content) {
-    String text = content.stripLeading();
-    boolean isSerialized =
-        !text.isEmpty()
-            && "{[\"".indexOf(text.charAt(0)) >= 0
-            && isDocument(content, /* ignoresLimits= */ true);
-    return isSerialized
-        ? content
-        : '"' + new String(JsonStringEncoder.getInstance().quoteAsString(content)) + '"';
+  static boolean isSerializedDocument(byte[] bytes, int start, int end) {
+    JsonScanner scanner = new JsonScanner();
+    scanner.open(bytes, start, end);
+    try {
+      if ("{[\"".indexOf(scanner.peekToken()) < 0) {
+        return false;
+      }
+      scanner.skipValue();
+      return scanner.isAtEnd();
+    } catch (IOException e) {
+      return e instanceof JsonSyntaxException error && error.exceedsLimit();
+    }
+  }
+
+  /** Appends the JSON string that has {@code content}. */
+  static void appendQuoted(String content, TextBuffer output) {
+    output.appendByte('"');
+    output.appendBytes(JsonStringEncoder.getInstance().quoteAsUTF8(content));
+    output.appendByte('"');
   }
 }

@@ -1,72 +1,128 @@
 package io.yardmaster.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import java.io.IOException;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a stream at a delimiter of any length, which no CSV library does. With the delimiter LF it
+ * A cursor over the lines of a stream, at a delimiter of any length. With the delimiter LF it
  * accepts CRLF too, and it drops a byte order mark at the start of a record, where a concatenated
  * file has one.
  */
 final class LineReader {
-  private static final int INITIAL_BUFFER_BYTES = 1024;
-  private static final int STREAMING_BUFFER_BYTES = 64 * 1024;
+  static final BytePattern BYTE_ORDER_MARK = BytePattern.of("\uFEFF");
 
-  private static final Text BYTE_ORDER_MARK = Text.of("\uFEFF");
-
-  private final InputStream input;
+  private final InputBuffer input = new InputBuffer();
   private final String delimiter;
-  private final Text delimiterBytes;
-  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
-  private int position;
-  private int limit;
+  private final boolean acceptsCrlf;
+  private final DelimiterFinder delimiters;
+  private int start;
+  private int end;
   private long lineNumber;
-  private String terminator = "";
+  private boolean endsWithCr;
+  private boolean hasDelimiter;
+  private boolean isTruncated;
   private boolean wellFormed = true;
 
-  LineReader(InputStream input, String delimiter) {
-    this.input = input;
+  LineReader(InputStream stream, String delimiter) {
+    input.setInput(stream);
     this.delimiter = delimiter;
-    delimiterBytes = Text.of(delimiter);
+    acceptsCrlf = delimiter.equals("\n");
+    delimiters = new DelimiterFinder(delimiter);
   }
 
-  /**
-   * Returns the next line without its terminator, or null at the end of the input. It is valid
-   * until the next call.
-   */
-  @Nullable Text readLine() throws IOException {
-    Text line = readContinuationLine();
-    return line != null && line.startsWith(BYTE_ORDER_MARK)
-        ? line.slice(BYTE_ORDER_MARK.getLength(), line.getLength())
-        : line;
+  /** Moves to the next line, and returns false at the end of the input. */
+  boolean readLine() throws IOException {
+    boolean hasLine = readLinePrefix();
+    checkLength();
+    return hasLine;
   }
 
   /** Like {@link #readLine}, but for a line within quotes, all of which is data. */
-  @Nullable Text readContinuationLine() throws IOException {
-    int searchedBytes = 0;
-    while (true) {
-      int end = new Text(buffer, 0, limit).indexOf(delimiterBytes, position + searchedBytes);
-      if (end >= 0) {
-        return consumeLine(end, end + delimiterBytes.getLength());
-      }
-      searchedBytes = Math.max(0, limit - position - delimiterBytes.getLength() + 1);
-      if (!fillBuffer()) {
-        return position == limit ? null : consumeLine(limit, limit);
-      }
-    }
+  boolean readContinuationLine() throws IOException {
+    boolean hasLine = readFragment();
+    checkLength();
+    return hasLine;
   }
 
-  /** Returns the number of the last line read, counted from 1. */
+  /** Like {@link #readLine}, but {@linkplain #isTruncated truncates} a line above the row limit. */
+  boolean readLinePrefix() throws IOException {
+    if (!readFragment()) {
+      return false;
+    }
+    if (BYTE_ORDER_MARK.matchesAt(input.bytes, start, end)) {
+      start += BYTE_ORDER_MARK.getLength();
+    }
+    return true;
+  }
+
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  /** Returns all of the current line, which the caller must consume and check for UTF-8. */
+  InputStream openLine() {
+    return new InputStream() {
+      @Override
+      public int read() throws IOException {
+        byte[] oneByte = new byte[1];
+        return read(oneByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(oneByte[0]);
+      }
+
+      @Override
+      public int read(byte[] destination, int offset, int length) throws IOException {
+        while (start == end) {
+          if (!isTruncated || !readFragment()) {
+            wellFormed = true;
+            return -1;
+          }
+        }
+        int byteCount = Math.min(length, end - start);
+        System.arraycopy(input.bytes, start, destination, offset, byteCount);
+        start += byteCount;
+        return byteCount;
+      }
+    };
+  }
+
+  /** Returns a padded array that has the line, without its terminator, until the next one. */
+  byte[] getBytes() {
+    return input.bytes;
+  }
+
+  int getStart() {
+    return start;
+  }
+
+  int getEnd() {
+    return end;
+  }
+
+  int getLength() {
+    return end - start;
+  }
+
+  String decodeLine() {
+    return new String(input.bytes, start, end - start, UTF_8);
+  }
+
+  /** Returns the number of the current line, counted from 1. */
   long getLineNumber() {
     return lineNumber;
   }
 
-  /** Returns what ended the last line, which is data if the line ends within quotes. */
+  /** Returns what ended the line, which is data if the line ends within quotes. */
   String getTerminator() {
-    return terminator;
+    return endsWithCr ? "\r\n" : delimiter;
+  }
+
+  /** Returns whether the current line is the whole input, in which the delimiter never occurs. */
+  boolean lacksDelimiter() {
+    return !hasDelimiter;
   }
 
   /** Throws if a line since the previous call was not UTF-8. */
@@ -79,35 +135,58 @@ final class LineReader {
     }
   }
 
-  private Text consumeLine(int end, int nextPosition) {
-    boolean crlf = end > position && buffer[end - 1] == '\r' && delimiter.equals("\n");
-    int length = end - position - (crlf ? 1 : 0);
-    Text line = new Text(buffer, position, length);
-    wellFormed &= line.isWellFormed();
-    terminator = crlf ? "\r\n" : delimiter;
-    position = nextPosition;
-    lineNumber++;
-    return line;
+  private void checkLength() {
+    if (isTruncated) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Line %d exceeds maxRowBytes=%d; check the header line_delimiter"
+              .formatted(lineNumber, TextRow.MAX_BYTES));
+    }
   }
 
-  private boolean fillBuffer() throws IOException {
-    if (limit == buffer.length) {
-      int unreadBytes = limit - position;
-      if (unreadBytes >= TextRow.MAX_BYTES) {
-        throw new YardmasterException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "Line %d exceeds maxRowBytes=%d; check the header line_delimiter"
-                .formatted(lineNumber + 1, TextRow.MAX_BYTES));
+  /** Moves to the next line, or to the next part of a truncated one. */
+  private boolean readFragment() throws IOException {
+    lineNumber += isTruncated ? 0 : 1;
+    isTruncated = false;
+    int searchedBytes = 0;
+    while (true) {
+      int index = delimiters.findNext(input.bytes, input.position + searchedBytes, input.limit);
+      if (index < input.limit) {
+        hasDelimiter = true;
+        consumeBytes(index - input.position, delimiters.getLength());
+        return true;
       }
-      boolean grow = position == 0 || buffer.length < STREAMING_BUFFER_BYTES;
-      byte[] destination = grow ? new byte[buffer.length * 2] : buffer;
-      System.arraycopy(buffer, position, destination, 0, unreadBytes);
-      buffer = destination;
-      position = 0;
-      limit = unreadBytes;
+      delimiters.reset();
+      int unreadBytes = input.limit - input.position;
+      searchedBytes = Math.max(0, unreadBytes - delimiters.getLength() + 1);
+      if (unreadBytes >= TextRow.MAX_BYTES) {
+        isTruncated = true;
+        consumeBytes(searchedBytes, 0);
+        return true;
+      }
+      if (!input.fillBuffer()) {
+        if (unreadBytes == 0) {
+          lineNumber--;
+          return false;
+        }
+        consumeBytes(unreadBytes, 0);
+        return true;
+      }
     }
-    int byteCount = input.read(buffer, limit, buffer.length - limit);
-    limit += Math.max(byteCount, 0);
-    return byteCount >= 0;
+  }
+
+  private void consumeBytes(int lineLength, int delimiterLength) {
+    byte[] bytes = input.bytes;
+    start = input.position;
+    end = start + lineLength;
+    input.position = end + delimiterLength;
+    endsWithCr = acceptsCrlf && !isTruncated && lineLength > 0 && bytes[end - 1] == '\r';
+    end -= endsWithCr ? 1 : 0;
+    long seenBits = 0;
+    for (int index = start; index < end; index += Long.BYTES) {
+      seenBits |= Words.readWord(bytes, index);
+    }
+    wellFormed &=
+        (seenBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(bytes, start, end - start);
   }
 }

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.format;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of an input, in order. It ends the reading by throwing. */
 public interface RowConsumer {
@@ -23,6 +24,14 @@ public interface RowConsumer {
 
   /** Returns whether a delete marker within the JSON text of a field may be left unread. */
   default boolean treatsMarkerAsData(int fieldIndex) {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code valuesByField} fit all the numeric and time columns that store them, and
+   * at least one does. A header could not.
+   */
+  default boolean hasTypedValues(List<@Nullable String> valuesByField) {
     return false;
   }
 

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.yardmaster.ingest.format.InputFields.Target;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,36 +11,46 @@ public final class TextRow {
   /** The size limit of an input row. It leaves room for defaults within a protocol frame. */
   public static final int MAX_BYTES = 4 << 20;
 
-  private @Nullable Text[] values;
-  private @Nullable JsonValue[] jsonValues;
-  private boolean[] present;
-  private int presentCount;
-  private int length;
-  private long absorbedLineCount;
-  private @Nullable String unreadDeleteMarker;
+  private static final byte[] TRUE = "true".getBytes(UTF_8);
+  private static final byte[] FALSE = "false".getBytes(UTF_8);
+
+  final TextBuffer text = new TextBuffer();
+
+  /** A {@linkplain Cells cell} in {@link #text} for each field. */
+  long[] cells;
+
+  int presentCount;
+
+  /** At least the sum of the lengths of all values, several of which can share their text. */
+  int length;
+
+  long absorbedLineCount;
+  @Nullable String unreadDeleteMarker;
+  @Nullable String unknownKey;
 
   TextRow(int fieldCount) {
-    values = new Text[fieldCount];
-    jsonValues = new JsonValue[fieldCount];
-    present = new boolean[fieldCount];
+    cells = new long[fieldCount];
   }
 
   /** Returns null for a field that is NULL or missing. */
-  public @Nullable Text getValue(int fieldIndex) {
-    return values[fieldIndex];
+  public @Nullable String getValue(int fieldIndex) {
+    return Cells.decodeValue(cells[fieldIndex], text.bytes);
   }
 
-  /** Like {@link #getValue}, for another {@code target} than the field's own. */
-  public @Nullable Text formatValue(int fieldIndex, Target target) {
-    JsonValue value = jsonValues[fieldIndex];
-    return value == null ? values[fieldIndex] : value.formatText(target);
+  public int getValueLength(int fieldIndex) {
+    return Cells.getLength(cells[fieldIndex]);
   }
 
   public boolean isPresent(int fieldIndex) {
-    return present[fieldIndex];
+    return Cells.getKind(cells[fieldIndex]) != Cells.MISSING;
   }
 
-  /** Returns the number of bytes in all fields. */
+  /** Returns whether no field is missing. */
+  public boolean isComplete() {
+    return presentCount == cells.length;
+  }
+
+  /** Returns an upper bound of the number of bytes in all fields. */
   public int getLength() {
     return length;
   }
@@ -53,42 +65,46 @@ public final class TextRow {
     return unreadDeleteMarker;
   }
 
-  void setUnreadDeleteMarker(@Nullable String name) {
-    unreadDeleteMarker = name;
+  /** Returns the first JSON key that is neither a field nor a delete marker, or null. */
+  public @Nullable String getUnknownKey() {
+    return unknownKey;
   }
 
-  void setAbsorbedLineCount(long lineCount) {
-    absorbedLineCount = lineCount;
+  /** Returns the UTF-8 of a field for another {@code target} than its own, or null for NULL. */
+  public byte @Nullable [] formatValue(int fieldIndex, Target target) {
+    String value = Cells.decodeValue(formatJsonCell(cells[fieldIndex], target), text.bytes);
+    return value == null ? null : value.getBytes(UTF_8);
   }
 
-  void growTo(int fieldCount) {
-    values = Arrays.copyOf(values, fieldCount);
-    jsonValues = Arrays.copyOf(jsonValues, fieldCount);
-    present = Arrays.copyOf(present, fieldCount);
-  }
-
-  boolean isEmpty() {
-    return presentCount == 0;
-  }
-
-  void setValue(int fieldIndex, @Nullable Text value) {
-    values[fieldIndex] = value;
-    present[fieldIndex] = true;
-    presentCount++;
-    length += value == null ? 0 : value.getLength();
-  }
-
-  void setJsonValue(int fieldIndex, @Nullable JsonValue value, Target target) {
-    jsonValues[fieldIndex] = value;
-    setValue(fieldIndex, value == null ? null : value.formatText(target));
+  /** As in Doris, a boolean is 1 or 0 for every numeric column and expression. */
+  long formatJsonCell(long cell, Target target) {
+    int kind = Cells.getKind(cell);
+    int offset = text.length;
+    if (kind >= Cells.JSON_TRUE) {
+      if (target == Target.OTHER) {
+        text.appendByte(kind == Cells.JSON_TRUE ? '1' : '0');
+      } else {
+        text.appendBytes(kind == Cells.JSON_TRUE ? TRUE : FALSE);
+      }
+    } else if (kind == Cells.JSON_STRING && target == Target.JSON_COLUMN) {
+      int start = Cells.getOffset(cell);
+      int end = start + Cells.getLength(cell);
+      if (JsonText.isSerializedDocument(text.bytes, start, end)) {
+        return cell;
+      }
+      JsonText.appendQuoted(new String(text.bytes, start, end - start, UTF_8), text);
+    } else {
+      return cell;
+    }
+    return Cells.createCell(kind, offset, text.length - offset);
   }
 
   void clear() {
-    Arrays.fill(values, null);
-    Arrays.fill(jsonValues, null);
-    Arrays.fill(present, false);
+    Arrays.fill(cells, Cells.MISSING);
+    text.length = 0;
     presentCount = 0;
-    unreadDeleteMarker = null;
     length = 0;
+    unreadDeleteMarker = null;
+    unknownKey = null;
   }
 }

@@ -1,126 +1,280 @@
 package io.yardmaster.ingest.row;
 
-import com.google.common.math.LongMath;
+import static io.yardmaster.engine.type.Decimals.getPowerOfTen;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.ingest.format.Words;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.TypeKind;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
 
 /**
- * Parses the usual spellings of numbers and times from bytes, without an object for each value. It
- * accepts a subset of what {@code TextCodec} does, with the same results; that class decides the
- * rest.
+ * Parses the usual spellings of numbers, booleans and times from padded bytes, without an object
+ * for each value. It accepts a subset of what {@link ColumnValues} does, with the same results, and
+ * refuses nothing: that class decides the rest.
  */
 final class CanonicalText {
   static final long UNPARSED = Long.MIN_VALUE;
 
   private static final int DATE_LENGTH = "YYYY-MM-DD".length();
   private static final int DATETIME_LENGTH = "YYYY-MM-DD hh:mm:ss".length();
+  private static final int OFFSET_LENGTH = "+hh:mm".length();
+  private static final int MAX_OFFSET_HOURS = 17;
   private static final int MICROSECOND_DIGIT_COUNT = 6;
+  private static final int NANOSECOND_DIGIT_COUNT = 9;
+  private static final int MAX_LONG_DIGIT_COUNT = 19;
+  private static final int MAX_NUMBER_LENGTH = 40;
+  private static final int MAX_EXPONENT_LENGTH = "e-308".length();
 
-  /** Parses the bytes from {@code start} to {@code end}. */
-  @FunctionalInterface
-  interface Parser {
-    /** Returns the value's slot in a vector, or {@link #UNPARSED}. */
-    long parseSlot(byte[] bytes, int start, int end);
+  private static final long LOWER_CASE_BITS = Words.LOW_BITS * 0x20;
+  private static final long TRUE_WORD = toWord("true");
+  private static final long FALSE_WORD = toWord("false");
+  private static final long MONTH_TEMPLATE = toWord("0000-00-");
+  private static final long MONTH_SEPARATORS = toWord("\0\0\0\0\177\0\0\177");
+  private static final long TIME_TEMPLATE = toWord("00:00:00");
+  private static final long TIME_SEPARATORS = toWord("\0\0\177\0\0\177\0\0");
+
+  private final TypeKind kind;
+  private final int scale;
+  private final long maxMagnitude;
+  private final int datetimePrecision;
+  private final ZoneId timeZone;
+
+  /** {@code timeZone} is that to which a time with an offset is converted. */
+  CanonicalText(DataType type, int datetimePrecision, ZoneId timeZone) {
+    kind = type.getKind();
+    scale = type.getScale();
+    maxMagnitude = Types.getMaxLong(type);
+    this.datetimePrecision = datetimePrecision;
+    this.timeZone = timeZone;
   }
 
-  private CanonicalText() {}
-
-  static Parser createParser(DataType type, int datetimePrecision) {
-    return switch (type.getKind()) {
-      case TINYINT, SMALLINT, INT, BIGINT -> createNumberParser(0, Types.getMaxLong(type));
-      case DECIMAL ->
-          createNumberParser(type.getScale(), LongMath.saturatedPow(10, type.getPrecision()) - 1);
-      case DATE ->
-          (bytes, start, end) -> end - start == DATE_LENGTH ? parseDays(bytes, start) : UNPARSED;
-      case DATETIME -> (bytes, start, end) -> parseMicros(bytes, start, end, datetimePrecision);
-      default -> (_, _, _) -> UNPARSED;
-    };
-  }
-
-  private static Parser createNumberParser(int scale, long maxMagnitude) {
-    return (bytes, start, end) -> {
-      boolean negative = start < end && bytes[start] == '-';
-      long magnitude = parseUnscaled(bytes, negative ? start + 1 : start, end, scale);
-      if (magnitude < 0 || magnitude > maxMagnitude) {
-        return UNPARSED;
-      }
-      return negative ? -magnitude : magnitude;
-    };
-  }
-
-  /** Returns a negative number unless the text is digits with at most {@code scale} decimals. */
-  private static long parseUnscaled(byte[] bytes, int start, int end, int scale) {
-    int pointIndex = scale == 0 ? end : start;
-    while (pointIndex < end && bytes[pointIndex] != '.') {
-      pointIndex++;
+  /** Returns the slot in a vector of the text from {@code start}, or {@link #UNPARSED}. */
+  long parseSlot(byte[] bytes, int start, int end) {
+    if (start == end) {
+      return UNPARSED;
     }
-    int decimalCount = Math.max(0, end - pointIndex - 1);
-    if (decimalCount > scale || pointIndex - start + scale > Types.MAX_SHORT_DECIMAL_PRECISION) {
+    return switch (kind) {
+      case BOOLEAN -> parseBoolean(bytes, start, end);
+      case TINYINT, SMALLINT, INT, BIGINT, DECIMAL -> parseExactNumber(bytes, start, end);
+      case FLOAT, DOUBLE -> parseFloatingPoint(bytes, start, end);
+      case DATE -> end - start == DATE_LENGTH ? parseDays(bytes, start) : UNPARSED;
+      case DATETIME -> parseMicros(bytes, start, end);
+      default -> UNPARSED;
+    };
+  }
+
+  private static long parseBoolean(byte[] bytes, int start, int end) {
+    if (end - start == 1) {
+      return (bytes[start] | 1) == '1' ? bytes[start] & 1 : UNPARSED;
+    }
+    long word = (Words.readWord(bytes, start) | LOWER_CASE_BITS) & Words.maskBytes(end - start);
+    return word == TRUE_WORD ? 1 : word == FALSE_WORD ? 0 : UNPARSED;
+  }
+
+  private long parseExactNumber(byte[] bytes, int start, int end) {
+    int signLength = bytes[start] == '-' ? 1 : 0;
+    long magnitude = parseUnscaled(bytes, start + signLength, end);
+    if (magnitude < 0 || magnitude > maxMagnitude) {
+      return UNPARSED;
+    }
+    return signLength == 1 ? -magnitude : magnitude;
+  }
+
+  /** Returns a negative number unless the text is digits, with a fraction only in a DECIMAL. */
+  private long parseUnscaled(byte[] bytes, int start, int end) {
+    int pointIndex = Words.skipDigits(bytes, start, end);
+    int digitCount = pointIndex - start;
+    // Nineteen digits fit an unsigned long, so an overflow is negative.
+    if (digitCount == 0 || digitCount + scale > MAX_LONG_DIGIT_COUNT) {
       return -1;
     }
-    long integer = parseDigits(bytes, start, pointIndex);
-    long fraction = pointIndex == end ? 0 : parseDigits(bytes, pointIndex + 1, end);
-    return integer < 0 || fraction < 0
-        ? -1
-        : integer * LongMath.pow(10, scale) + fraction * LongMath.pow(10, scale - decimalCount);
+    long unscaled = parseDigits(bytes, start, digitCount) * getPowerOfTen(scale);
+    if (pointIndex == end) {
+      return unscaled;
+    }
+    int fractionLength = end - pointIndex - 1;
+    if (kind != TypeKind.DECIMAL
+        || bytes[pointIndex] != '.'
+        || fractionLength > MAX_NUMBER_LENGTH
+        || Words.skipDigits(bytes, pointIndex + 1, end) != end) {
+      return -1;
+    }
+    boolean roundsUp = fractionLength > scale && bytes[pointIndex + 1 + scale] >= '5';
+    return unscaled + parseFraction(bytes, pointIndex + 1, end, scale) + (roundsUp ? 1 : 0);
   }
 
-  private static long parseMicros(byte[] bytes, int start, int end, int precision) {
+  /** Returns the first {@code digitCount} digits of a fraction, which is padded with zeros. */
+  private static long parseFraction(byte[] bytes, int start, int end, int digitCount) {
+    int length = Math.min(end - start, digitCount);
+    return length == 0 ? 0 : parseDigits(bytes, start, length) * getPowerOfTen(digitCount - length);
+  }
+
+  /** The range has 1 to 19 digits and nothing else. */
+  private static long parseDigits(byte[] bytes, int start, int length) {
+    int headLength = ((length - 1) & 7) + 1;
+    long value = combineDigits(readDigits(bytes, start) << (Long.SIZE - Byte.SIZE * headLength));
+    for (int index = headLength; index < length; index += Long.BYTES) {
+      value = value * 100_000_000 + combineDigits(readDigits(bytes, start + index));
+    }
+    return value;
+  }
+
+  private static long readDigits(byte[] bytes, int offset) {
+    return Words.readWord(bytes, offset) ^ Words.ZERO_DIGITS;
+  }
+
+  /** Returns the number that has one decimal digit in each lane, the most significant first. */
+  private static long combineDigits(long digits) {
+    long pairs = combinePairs(digits) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  /** Returns in each lane the number that its digit forms with the next one. */
+  private static long combinePairs(long digits) {
+    return digits * 10 + (digits >>> Byte.SIZE);
+  }
+
+  private static int getLane(long word, int index) {
+    return (int) (word >>> (index * Byte.SIZE)) & 0xFF;
+  }
+
+  private long parseFloatingPoint(byte[] bytes, int start, int end) {
+    if (end - start > MAX_NUMBER_LENGTH || !isDecimalNumber(bytes, start, end)) {
+      return UNPARSED;
+    }
+    double value =
+        kind == TypeKind.FLOAT
+            ? JavaFloatParser.parseFloat(bytes, start, end - start)
+            : JavaDoubleParser.parseDouble(bytes, start, end - start);
+    // The bits of -0.0 equal UNPARSED, so that value takes the general rules too.
+    return Double.isFinite(value) ? Double.doubleToRawLongBits(value) : UNPARSED;
+  }
+
+  /** The library would also accept Java's suffixes and hexadecimal numbers, and throw otherwise. */
+  private static boolean isDecimalNumber(byte[] bytes, int start, int end) {
+    int digitsStart = bytes[start] == '-' ? start + 1 : start;
+    int index = Words.skipDigits(bytes, digitsStart, end);
+    if (index == digitsStart) {
+      return false;
+    }
+    if (index < end && bytes[index] == '.') {
+      index = Words.skipDigits(bytes, index + 1, end);
+    }
+    if (index == end) {
+      return true;
+    }
+    int exponentStart = index + (bytes[index + 1] == '-' || bytes[index + 1] == '+' ? 2 : 1);
+    return (bytes[index] | 0x20) == 'e'
+        && end - index <= MAX_EXPONENT_LENGTH
+        && exponentStart < end
+        && Words.skipDigits(bytes, exponentStart, end) == end;
+  }
+
+  private long parseMicros(byte[] bytes, int start, int end) {
     if (end - start < DATETIME_LENGTH
-        || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')
-        || bytes[start + 13] != ':'
-        || bytes[start + 16] != ':'
-        || (end - start > DATETIME_LENGTH && bytes[start + DATETIME_LENGTH] != '.')) {
+        || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')) {
       return UNPARSED;
     }
     long days = parseDays(bytes, start);
-    long hour = parseDigits(bytes, start + 11, start + 13);
-    long minute = parseDigits(bytes, start + 14, start + 16);
-    long micros =
-        parseUnscaled(bytes, start + 17, end, precision)
-            * LongMath.pow(10, MICROSECOND_DIGIT_COUNT - precision);
+    long digits = Words.readWord(bytes, start + DATE_LENGTH + 1) ^ TIME_TEMPLATE;
+    long pairs = combinePairs(digits);
+    int hour = getLane(pairs, 0);
+    int minute = getLane(pairs, 3);
+    int second = getLane(pairs, 6);
     if (days == UNPARSED
-        || !isBelow(hour, 24)
-        || !isBelow(minute, 60)
-        || !isBelow(micros, 60 * Dates.MICROS_PER_SECOND)) {
+        || !matchesTemplate(digits, TIME_SEPARATORS)
+        || hour >= 24
+        || minute >= 60
+        || second >= 60) {
       return UNPARSED;
     }
-    return days * Dates.MICROS_PER_DAY
-        + (hour * 60 + minute) * 60 * Dates.MICROS_PER_SECOND
-        + micros;
+    long micros =
+        days * Dates.MICROS_PER_DAY + ((hour * 60L + minute) * 60 + second) * Dates.MICROS_PER_SECOND;
+    return end - start == DATETIME_LENGTH
+        ? micros
+        : applySuffix(micros, bytes, start + DATETIME_LENGTH, end);
+  }
+
+  /** Applies the fraction and the offset that follow the seconds. */
+  private long applySuffix(long secondMicros, byte[] bytes, int start, int end) {
+    long micros = secondMicros;
+    int index = start;
+    if (bytes[start] == '.') {
+      index = Words.skipDigits(bytes, start + 1, end);
+      if (index == start + 1 || index - start - 1 > NANOSECOND_DIGIT_COUNT) {
+        return UNPARSED;
+      }
+      micros += parseFraction(bytes, start + 1, index, MICROSECOND_DIGIT_COUNT);
+    }
+    if (index < end) {
+      long offsetSeconds = parseOffsetSeconds(bytes, index, end);
+      if (offsetSeconds == UNPARSED) {
+        return UNPARSED;
+      }
+      Instant instant =
+          Instant.ofEpochSecond(secondMicros / Dates.MICROS_PER_SECOND - offsetSeconds);
+      micros +=
+          (timeZone.getRules().getOffset(instant).getTotalSeconds() - offsetSeconds)
+              * Dates.MICROS_PER_SECOND;
+    }
+    long rounded = ColumnValues.roundMicros(micros, datetimePrecision);
+    return micros < Dates.MIN_MICROS || rounded > Dates.MAX_MICROS ? UNPARSED : rounded;
+  }
+
+  private static long parseOffsetSeconds(byte[] bytes, int start, int end) {
+    if (end - start == 1 && bytes[start] == 'Z') {
+      return 0;
+    }
+    long digits =
+        (Words.readWord(bytes, start + 1) ^ TIME_TEMPLATE) & Words.maskBytes(OFFSET_LENGTH - 1);
+    int hours = getLane(combinePairs(digits), 0);
+    int minutes = getLane(combinePairs(digits), 3);
+    if (end - start != OFFSET_LENGTH
+        || (bytes[start] != '+' && bytes[start] != '-')
+        || !matchesTemplate(digits, TIME_SEPARATORS)
+        || hours > MAX_OFFSET_HOURS
+        || minutes >= 60) {
+      return UNPARSED;
+    }
+    return (hours * 60L + minutes) * (bytes[start] == '-' ? -60 : 60);
   }
 
   private static long parseDays(byte[] bytes, int start) {
-    int year = (int) parseDigits(bytes, start, start + 4);
-    int month = (int) parseDigits(bytes, start + 5, start + 7);
-    int day = (int) parseDigits(bytes, start + 8, start + DATE_LENGTH);
-    boolean valid =
-        bytes[start + 4] == '-'
-            && bytes[start + 7] == '-'
-            && year >= 0
-            && isBelow(month - 1L, 12)
-            && isBelow(day - 1L, Month.of(month).length(Year.isLeap(year)));
-    return valid ? LocalDate.of(year, month, day).toEpochDay() : UNPARSED;
+    long digits = Words.readWord(bytes, start) ^ MONTH_TEMPLATE;
+    long dayDigits = readDigits(bytes, start + Long.BYTES) & Words.maskBytes(2);
+    long pairs = combinePairs(digits);
+    int year = getLane(pairs, 0) * 100 + getLane(pairs, 2);
+    int month = getLane(pairs, 5);
+    int day = getLane(combinePairs(dayDigits), 0);
+    boolean isValid =
+        matchesTemplate(digits, MONTH_SEPARATORS)
+            && matchesTemplate(dayDigits, 0)
+            && month >= 1
+            && month <= 12
+            && day >= 1
+            && (day <= 28 || day <= Month.of(month).length(Year.isLeap(year)));
+    return isValid ? LocalDate.of(year, month, day).toEpochDay() : UNPARSED;
   }
 
-  /** Returns -1 unless the range, of at most 18 bytes, has one or more digits and nothing else. */
-  private static long parseDigits(byte[] bytes, int start, int end) {
-    long value = 0;
-    for (int index = start; index < end; index++) {
-      int digit = bytes[index] - '0';
-      if (digit < 0 || digit > 9) {
-        return -1;
-      }
-      value = value * 10 + digit;
+  /** {@code difference} is a word XOR a template that has the digit 0 outside {@code separators}. */
+  private static boolean matchesTemplate(long difference, long separators) {
+    return Words.matchBelow(difference, 10) == Words.HIGH_BITS && (difference & separators) == 0;
+  }
+
+  private static long toWord(String text) {
+    long word = 0;
+    for (int index = 0; index < text.length(); index++) {
+      word |= (long) text.charAt(index) << (index * Byte.SIZE);
     }
-    return start < end ? value : -1;
-  }
-
-  private static boolean isBelow(long value, long limit) {
-    return value >= 0 && value < limit;
+    return word;
   }
 }

@@ -2,9 +2,15 @@ package io.yardmaster.ingest.row;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 
+import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
+import io.yardmaster.ingest.format.Cells;
+import io.yardmaster.ingest.format.JsonText;
+import io.yardmaster.ingest.format.TextColumn;
+import io.yardmaster.ingest.row.InputColumn.Computed;
+import io.yardmaster.ingest.row.InputColumn.Parsed;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
@@ -13,22 +19,18 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@link ColumnValues} to the vector of one column, and rejects the rows that do not fit.
+ * Applies {@link ColumnValues} to the values of one column, and rejects the rows that do not fit.
  *
  * @param strict if false, a number or date that cannot be converted becomes NULL instead
  */
 record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict) {
   /** {@code needsNoValue} tells the rows whose NULL stands for any value, as in a deleted row. */
-  Vector convertValues(Vector values, RowSelection selection, IntPredicate needsNoValue) {
-    DataType type = column.getColumn().getType();
-    boolean hasNarrowerDomain =
-        type.getKind() == TypeKind.DATETIME
-            || Types.isFloatingPoint(type)
-            || ColumnValues.holdsJson(column);
+  Vector convertValues(InputColumn input, RowSelection selection, IntPredicate needsNoValue) {
     Vector converted =
-        values.getType().equals(type) && !hasNarrowerDomain
-            ? values
-            : castValues(values, selection);
+        switch (input) {
+          case Parsed(TextColumn texts) -> parseTexts(texts, selection);
+          case Computed(Vector values) -> castValues(values, selection);
+        };
     if (column.getMaxLength() > 0) {
       checkLengths(converted, selection);
     }
@@ -38,48 +40,84 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
   }
 
   private Vector castValues(Vector values, RowSelection selection) {
-    VectorBuilder converted = new VectorBuilder(column.getColumn().getType(), values.size());
-    boolean isText = Types.isString(values.getType());
-    CanonicalText.Parser parser =
-        CanonicalText.createParser(converted.getType(), column.getDatetimePrecision());
+    DataType type = column.getColumn().getType();
+    boolean hasNarrowerDomain =
+        type.getKind() == TypeKind.DATETIME
+            || Types.isFloatingPoint(type)
+            || ColumnValues.holdsJson(column);
+    if (values.getType().equals(type) && !hasNarrowerDomain) {
+      return values;
+    }
+    if (Types.isString(values.getType())) {
+      return parseTexts(TextColumn.copyOf(values), selection);
+    }
+    VectorBuilder converted = new VectorBuilder(type, values.size());
     for (int row = 0; row < values.size(); row++) {
-      long slot = CanonicalText.UNPARSED;
-      if (isText) {
-        int start = values.getStringOffset(row);
-        slot =
-            parser.parseSlot(values.getStringBytes(), start, start + values.getStringLength(row));
-      }
-      if (slot == CanonicalText.UNPARSED) {
-        converted.appendObject(convertValue(values, row, selection));
-      } else {
+      converted.appendObject(convertValue(values.getObject(row), values.getType(), row, selection));
+    }
+    return converted.build();
+  }
+
+  private Vector parseTexts(TextColumn texts, RowSelection selection) {
+    DataType type = column.getColumn().getType();
+    if (Types.isString(type)) {
+      return ColumnValues.holdsJson(column) ? parseDocuments(texts, selection) : texts.toVector();
+    }
+    VectorBuilder converted = new VectorBuilder(type, texts.getRowCount());
+    CanonicalText parser = new CanonicalText(type, column.getDatetimePrecision(), timeZone);
+    byte[] bytes = texts.getBytes();
+    for (int row = 0; row < texts.getRowCount(); row++) {
+      long cell = texts.getCell(row);
+      int start = Cells.getOffset(cell);
+      long slot = parser.parseSlot(bytes, start, start + Cells.getLength(cell));
+      if (slot != CanonicalText.UNPARSED) {
         converted.appendLong(slot);
+      } else if (Cells.getLength(cell) > 0) {
+        converted.appendObject(convertValue(texts.getText(row), Types.STRING, row, selection));
+      } else {
+        converted.appendNull();
       }
     }
     return converted.build();
   }
 
-  private @Nullable Object convertValue(Vector values, int row, RowSelection selection) {
-    Object source = values.getObject(row);
+  private Vector parseDocuments(TextColumn texts, RowSelection selection) {
+    VectorBuilder documents = new VectorBuilder(Types.STRING, texts.getRowCount());
+    for (int row = 0; row < texts.getRowCount(); row++) {
+      int start = Cells.getOffset(texts.getCell(row));
+      int length = Cells.getLength(texts.getCell(row));
+      if (length > 0 && JsonText.isValid(texts.getBytes(), start, start + length)) {
+        documents.appendString(texts.getBytes(), start, length);
+      } else {
+        documents.appendObject(convertValue(texts.getText(row), Types.STRING, row, selection));
+      }
+    }
+    return documents.build();
+  }
+
+  private @Nullable Object convertValue(
+      @Nullable Object source, DataType sourceType, int row, RowSelection selection) {
     // Files spell a missing number, date or document as an empty field.
     if (source == null || source.equals("")) {
       return ColumnValues.holdsJson(column) ? ColumnValues.filterDefault(source, column) : null;
     }
-    Object value = ColumnValues.convertValue(source, values.getType(), column, timeZone);
+    Object value = ColumnValues.convertValue(source, sourceType, column, timeZone);
     if (value == null && (strict || ColumnValues.holdsJson(column))) {
-      rejectValue(selection, values, row, ColumnValues.describeExpectedForm(column));
+      rejectValue(selection, TextCodec.format(source, sourceType), row, ColumnValues.describeExpectedForm(column));
     }
     return value;
   }
 
   private void checkLengths(Vector strings, RowSelection selection) {
+    int maxLength = column.getMaxLength();
     for (int row = 0; row < strings.size(); row++) {
       int length = strings.getStringLength(row);
-      if (length > column.getMaxLength()) {
+      if (length > maxLength) {
         rejectValue(
             selection,
-            strings,
+            strings.getString(row),
             row,
-            "at most %d bytes, not %d".formatted(column.getMaxLength(), length));
+            "at most %d bytes, not %d".formatted(maxLength, length));
       }
     }
   }
@@ -102,14 +140,14 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
     return replaced.build();
   }
 
-  private void rejectValue(RowSelection selection, Vector values, int row, String expectedForm) {
+  private void rejectValue(RowSelection selection, String text, int row, String expectedForm) {
     selection.rejectRow(
         row,
         "column %s of type %s cannot hold the value '%s': expected %s"
             .formatted(
                 column.getName(),
                 column.getDeclaredType(),
-                abbreviateText(String.valueOf(values.getText(row))),
+                abbreviateText(text),
                 expectedForm));
   }
 }

@@ -113,9 +113,14 @@ public final class ColumnValues {
     return value instanceof Double number && !Double.isFinite(number);
   }
 
-  private static @Nullable LocalDateTime roundTime(LocalDateTime time, int precision) {
+  /** Rounds a time to {@code precision} fraction digits. The result can exceed the last time. */
+  static long roundMicros(long micros, int precision) {
     long unitMicros = Dates.MICROS_PER_SECOND / LongMath.pow(10, precision);
-    long micros = Math.floorDiv(Dates.toMicros(time) + unitMicros / 2, unitMicros) * unitMicros;
+    return Math.floorDiv(micros + unitMicros / 2, unitMicros) * unitMicros;
+  }
+
+  private static @Nullable LocalDateTime roundTime(LocalDateTime time, int precision) {
+    long micros = roundMicros(Dates.toMicros(time), precision);
     return micros > Dates.MAX_MICROS ? null : Dates.toDateTime(micros);
   }
 }

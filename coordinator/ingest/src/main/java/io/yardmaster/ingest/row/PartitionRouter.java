@@ -68,9 +68,14 @@ public final class PartitionRouter {
         Suppliers.memoize(() -> creator.fetchPartitions(table.id()));
     Map<Long, IntArrayList> rowsByPartition = new TreeMap<>();
     Optional<PartitionIndex.Entry> partition = Optional.empty();
+    IntArrayList partitionRows = null;
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (!repeatsKey(keys, row)) {
+        PartitionIndex.Entry previous = partition.orElse(null);
         partition = findPartition(keys, row);
+        if (previous == null || partition.isEmpty() || partition.get().id() != previous.id()) {
+          partitionRows = null;
+        }
       }
       if (!selection.isSelected(row)) {
         continue;
@@ -91,10 +96,12 @@ public final class PartitionRouter {
             "%s belongs to partition '%s', which is not among the load's partitions"
                 .formatted(describeKey(keys, row), partition.get().name()));
       } else {
-        rowsByPartition
-            .computeIfAbsent(
-                targetPartitionIds.applyAsLong(partition.get()), _ -> new IntArrayList())
-            .add(row);
+        if (partitionRows == null) {
+          partitionRows =
+              rowsByPartition.computeIfAbsent(
+                  targetPartitionIds.applyAsLong(partition.get()), _ -> new IntArrayList());
+        }
+        partitionRows.add(row);
       }
     }
     return splitRows(rows, rowsByPartition);

@@ -25,10 +25,14 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a load's input columns into the columns that it writes, with defaults for the others. */
+/**
+ * Turns a load's input columns into the columns that it writes, with defaults for the others.
+ * Thread-safe.
+ */
 public final class RowConverter {
   private final LoadRequest request;
   private final TableDefinition table;
@@ -36,7 +40,7 @@ public final class RowConverter {
   private final List<ColumnDefinition> writtenColumns;
   private final Int2IntMap inputIndexesByColumnId = new Int2IntOpenHashMap();
   private final WriteSchema schema;
-  private long rowCount;
+  private final AtomicLong rowCount = new AtomicLong();
 
   /** Throws if the request's columns cannot form valid rows. */
   public RowConverter(LoadRequest request, Instant startTime) {
@@ -57,7 +61,7 @@ public final class RowConverter {
   /** Returns the converter of the remaining rows, whose last input column is {@code column}. */
   public RowConverter withColumn(Table widerTable, ColumnDefinition column) {
     RowConverter wider = new RowConverter(request.withColumn(widerTable, column), startTime);
-    wider.rowCount = rowCount;
+    wider.rowCount.set(rowCount.get());
     return wider;
   }
 
@@ -83,17 +87,17 @@ public final class RowConverter {
 
   /** Returns the number of rows converted so far. */
   public long getRowCount() {
-    return rowCount;
+    return rowCount.get();
   }
 
-  /** Returns as many rows as {@code input} has. Those that are rejected hold arbitrary values. */
-  public Batch convertRows(Batch input, RowSelection selection) {
-    rowCount += input.getRowCount();
+  /** Returns {@code count} rows. Those that are rejected hold arbitrary values. */
+  public Batch convertRows(int count, List<InputColumn> input, RowSelection selection) {
+    rowCount.addAndGet(count);
     Vector[] vectors = new Vector[writtenColumns.size()];
     int markerIndex = Iterables.indexOf(writtenColumns, column -> isDeleteMarker(table, column));
     IntPredicate isDeleted = _ -> false;
     if (markerIndex >= 0) {
-      vectors[markerIndex] = convertColumn(markerIndex, input, selection, _ -> true);
+      vectors[markerIndex] = convertColumn(markerIndex, count, input, selection, _ -> true);
       isDeleted = vectors[markerIndex]::getBoolean;
     }
     for (int index = 0; index < vectors.length; index++) {
@@ -102,20 +106,20 @@ public final class RowConverter {
         boolean isRequired =
             index < table.getKeyColumnCount() || isSequence(writtenColumns.get(index));
         vectors[index] =
-            convertColumn(index, input, selection, isRequired ? _ -> false : isDeleted);
+            convertColumn(index, count, input, selection, isRequired ? _ -> false : isDeleted);
       }
     }
-    checkRowSizes(vectors, input.getRowCount(), selection);
-    return Batch.of(input.getRowCount(), vectors);
+    checkRowSizes(vectors, count, selection);
+    return Batch.of(count, vectors);
   }
 
   private Vector convertColumn(
-      int index, Batch input, RowSelection selection, IntPredicate needsNoValue) {
+      int index, int count, List<InputColumn> input, RowSelection selection, IntPredicate needsNoValue) {
     ColumnDefinition column = writtenColumns.get(index);
-    Vector values =
+    InputColumn values =
         isInput(column)
-            ? input.getColumn(inputIndexesByColumnId.get(column.getColumn().getColumnId()))
-            : repeatDefault(column, input.getRowCount());
+            ? input.get(inputIndexesByColumnId.get(column.getColumn().getColumnId()))
+            : new InputColumn.Computed(repeatDefault(column, count));
     return new ColumnConverter(column, request.timeZone(), request.strict())
         .convertValues(values, selection, needsNoValue);
   }
@@ -142,6 +146,13 @@ public final class RowConverter {
   }
 
   private static void checkRowSizes(Vector[] vectors, int rowCount, RowSelection selection) {
+    long maxRowBytes = 0;
+    for (Vector vector : vectors) {
+      maxRowBytes += vector.getStringBytes().length;
+    }
+    if (maxRowBytes <= Columns.MAX_WRITTEN_STRING_BYTES) {
+      return;
+    }
     long[] byteCounts = new long[rowCount];
     for (Vector vector : vectors) {
       for (int row = 0; Types.isString(vector.getType()) && row < rowCount; row++) {

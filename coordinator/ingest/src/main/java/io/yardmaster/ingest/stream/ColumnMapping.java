@@ -13,6 +13,7 @@ import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.row.ColumnValues;
+import io.yardmaster.ingest.row.InputColumn;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.stream.ExpressionBinder.Binding;
@@ -35,7 +36,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -197,24 +197,15 @@ final class ColumnMapping {
             .filter(column -> fieldIndex != sequenceSlot || column.getDefaultCurrentTimestamp());
   }
 
-  /**
-   * Returns the fields of a UNIQUE key, if each of its columns is nullable and has an input field.
-   */
+  /** Returns the input fields that the nullable columns of a UNIQUE key copy. */
   List<Integer> findNullableKeyFields() {
     TableDefinition definition = table.definition();
-    if (definition.getKeyModel() != KeyModel.UNIQUE) {
-      return List.of();
-    }
-    List<Integer> keyFields = new ArrayList<>();
-    for (ColumnDefinition key :
-        definition.getColumnsList().subList(0, definition.getKeyColumnCount())) {
-      int slot = findCopiedSlot(findSlot(key.getColumn().getColumnId()));
-      if (slot < 0 || slot >= fieldCount || !key.getColumn().getNullable()) {
-        return List.of();
-      }
-      keyFields.add(slot);
-    }
-    return List.copyOf(keyFields);
+    return definition.getColumnsList().stream()
+        .limit(definition.getKeyModel() == KeyModel.UNIQUE ? definition.getKeyColumnCount() : 0)
+        .filter(key -> key.getColumn().getNullable())
+        .map(key -> findCopiedSlot(findSlot(key.getColumn().getColumnId())))
+        .filter(slot -> slot >= 0 && slot < fieldCount)
+        .toList();
   }
 
   /** A placeholder may discard a marker only if the marked row would overwrite no stored one. */
@@ -233,36 +224,52 @@ final class ColumnMapping {
     return sequenceSources.get(fieldIndex);
   }
 
-  /**
-   * Adds rows of input fields to {@code load}. Returns how many the header where removed.
-   *
-   * @param fieldRows a column for each field, followed by one for each {@link FieldVariant}
-   * @param unsequencedRows the rows that lack a field for which {@link #isSequenceSource} holds
-   * @param unreadMarkersByRow the keys that mark rows as deleted and are no fields
-   * @param storedRowListener receives the index of each row that the load stores, ascending
-   */
-  int appendRows(
-      Batch fieldRows,
-      BitSet unsequencedRows,
-      Map<Integer, String> unreadMarkersByRow,
-      RowSelection selection,
-      IntConsumer storedRowListener,
-      Load load) {
-    Vector[] values = new Vector[fieldCount + derivedFields.size()];
-    Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), values.length, slot -> values[slot]);
-    for (int slot = 0; slot < values.length; slot++) {
-      int derivedIndex = slot - fieldCount;
-      values[slot] =
-          derivedIndex < 0
-              ? fieldRows.getColumn(slot)
-              : derivedFields.get(derivedIndex).evaluateRows(slotRows, selection);
+  /** Returns whether the fields that numeric or time columns store fit them, and one exists. */
+  boolean hasTypedValues(List<@Nullable String> valuesByField) {
+    boolean hasTypedValue = false;
+    for (int index = 0; index < columns.size(); index++) {
+      int slot = findCopiedSlot(columnSlots.get(index));
+      String text = slot < fieldCount ? valuesByField.get(slot) : null;
+      ColumnDefinition column = columns.get(index);
+      if (text != null && !text.isEmpty() && getTarget(column) == Target.OTHER) {
+        if (ColumnValues.convertValue(text, Types.STRING, column, options.timeZone()) == null) {
+          return false;
+        }
+        hasTypedValue = true;
+      }
     }
-    Vector[] columnValues = columnSlots.stream().map(slot -> values[slot]).toArray(Vector[]::new);
+    return hasTypedValue;
+  }
+
+  /** Evaluates the headers' expressions and converts the columns. Threads may call it at once. */
+  ConvertedBlock convertBlock(InputBlock block, Load load) {
+    int rowCount = block.texts.getRowCount();
+    RowSelection selection = block.createSelection();
+    Vector[] derivedValues = new Vector[derivedFields.size()];
+    Batch slotRows =
+        Batch.createLazy(
+            rowCount,
+            fieldCount + derivedValues.length,
+            slot ->
+                slot < fieldCount
+                    ? block.texts.getColumn(slot).toVector()
+                    : derivedValues[slot - fieldCount]);
+    for (int index = 0; index < derivedValues.length; index++) {
+      derivedValues[index] = derivedFields.get(index).evaluateRows(slotRows, selection);
+    }
+    List<InputColumn> columnValues = new ArrayList<>(columnSlots.size());
+    for (int slot : columnSlots) {
+      columnValues.add(
+          slot < fieldCount
+              ? new InputColumn.Parsed(block.texts.getColumn(slot))
+              : new InputColumn.Computed(slotRows.getColumn(slot)));
+    }
     for (int index = 0; index < fieldVariants.size(); index++) {
-      columnValues[fieldVariants.get(index).columnIndex()] =
-          fieldRows.getColumn(fieldCount + index);
+      columnValues.set(
+          fieldVariants.get(index).columnIndex(),
+          new InputColumn.Parsed(block.texts.getColumn(fieldCount + index)));
     }
-    Batch converted = load.convertRows(Batch.of(fieldRows.getRowCount(), columnValues), selection);
+    Batch converted = load.convertRows(rowCount, columnValues, selection);
     int unselectedCount = 0;
     if (whereCondition != null) {
       Vector matches = whereCondition.evaluateRows(slotRows.appendColumns(converted), selection);
@@ -282,34 +289,28 @@ final class ColumnMapping {
             selection.rejectRow(row, InputFields.describeIgnoredDeletion(marker));
           }
         };
-    unreadMarkersByRow.forEach(requireDeletion);
+    block.unreadMarkersByRow.forEach(requireDeletion);
     for (int slot : ignoredMarkerSlots) {
-      for (int row = 0; row < fieldRows.getRowCount(); row++) {
-        String marker = Objects.toString(values[slot].getText(row), "");
+      for (int row = 0; row < rowCount; row++) {
+        String marker = Objects.toString(slotRows.getColumn(slot).getText(row), "");
         // An expression that expects a number can return NULL for a word, but can always read 1.
         boolean isInterpreted =
             interpretedMarkerSources.get(slot)
-                && (!values[markerSlot].isNull(row) || marker.strip().equals("1"));
+                && (!slotRows.getColumn(markerSlot).isNull(row) || marker.strip().equals("1"));
         if (!isInterpreted && InputFields.marksDeletion(marker)) {
           requireDeletion.accept(row, slots.get(slot).name());
         }
       }
     }
     // NULL is the lowest sequence value, so these rows would silently lose to the stored ones.
-    unsequencedRows.stream()
-        .filter(row -> values[sequenceSlot].isNull(row))
+    block.unsequencedRows.stream()
+        .filter(row -> slotRows.getColumn(sequenceSlot).isNull(row))
         .forEach(
             row ->
                 selection.rejectRow(
                     row,
                     "the row lacks the table's sequence column " + slots.get(sequenceSlot).name()));
-    load.appendConvertedRows(converted, selection);
-    for (int row = 0; row < converted.getRowCount(); row++) {
-      if (selection.isSelected(row) && !isDeletion.test(row)) {
-        storedRowListener.accept(row);
-      }
-    }
-    return unselectedCount;
+    return new ConvertedBlock(block, converted, selection, unselectedCount, isDeletion);
   }
 
   private boolean readsJson() {

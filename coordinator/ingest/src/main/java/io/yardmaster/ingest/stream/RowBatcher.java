@@ -3,64 +3,38 @@ package io.yardmaster.ingest.stream;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.format.MultilineRecords;
 import io.yardmaster.ingest.format.RowConsumer;
-import io.yardmaster.ingest.format.Text;
 import io.yardmaster.ingest.format.TextRow;
-import io.yardmaster.ingest.row.RowConverter;
-import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.metadata.proto.ColumnDefinition;
-import io.yardmaster.protocol.DataType;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the text rows of one Stream Load in batches, and passes each batch to the load. */
+/** Collects the text rows of one Stream Load in blocks, and passes them to the load in order. */
 final class RowBatcher implements RowConsumer {
-  private static final int MAX_BATCH_BYTES = 256 * 1024;
+  /** A block and its converted columns fit the L2 cache. */
+  static final int MAX_BLOCK_BYTES = 256 * 1024;
 
   private final @Nullable ColumnChanges columnChanges;
   private final Load load;
   private final StreamLoadOptions options;
   private final RowReport report;
-  private final int maxBatchRowCount;
-  private final List<Integer> nullableKeyFields;
+  private final int maxBlockRowCount;
+  private final MissingKeyCheck missingKeys;
 
-  /** Whether a delete marker can follow its row, so that a full batch waits for the next row. */
+  /** Whether a delete marker can follow its row, so that a full block waits for the next row. */
   private final boolean mayHaveTrailingMarker;
 
-  private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
-  private final List<@Nullable Text> variantValues = new ArrayList<>();
-  private final LongArrayList lineNumbers = new LongArrayList();
-
-  /** For each row of the batch, its index among all accepted and rejected rows. */
-  private final LongArrayList inputRowIndexes = new LongArrayList();
-
-  private final BitSet unsequencedRows = new BitSet(0);
-  private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
-  private final Map<Integer, String> unreadDeleteMarkersByRow = new HashMap<>();
+  private final List<byte @Nullable []> variantValues = new ArrayList<>();
   private ColumnMapping mapping;
-  private BatchBuilder batch;
-  private long batchBytes;
+  private FieldDefaults defaults;
+  private InputBlock block;
   private long inputRowCount;
   private long lastStoredRowIndex = -1;
 
@@ -76,11 +50,12 @@ final class RowBatcher implements RowConsumer {
     this.load = load;
     this.options = options;
     this.report = report;
-    maxBatchRowCount = load.getMaxBatchRowCount();
-    nullableKeyFields = mapping.findNullableKeyFields();
+    maxBlockRowCount = load.getMaxBatchRowCount();
+    defaults = new FieldDefaults(mapping, load.getStartTime(), options.timeZone());
+    missingKeys = new MissingKeyCheck(mapping, defaults, options.format());
     mayHaveTrailingMarker =
         options.format() instanceof InputFormat.Json json && !json.root().steps().isEmpty();
-    batch = new BatchBuilder(getBatchTypes());
+    block = createBlock(mapping);
   }
 
   @Override
@@ -98,7 +73,8 @@ final class RowBatcher implements RowConsumer {
       flushRows();
       mapping = mapping.withColumn(column);
       load.addColumn(mapping.getTable(), column);
-      startBatch();
+      defaults = new FieldDefaults(mapping, load.getStartTime(), options.timeZone());
+      block = createBlock(mapping);
     }
     return Optional.of(
         new ResolvedField(
@@ -109,68 +85,44 @@ final class RowBatcher implements RowConsumer {
 
   @Override
   public List<Integer> findMissingKeyFields(TextRow row) {
-    for (int field : nullableKeyFields) {
-      if (row.isPresent(field) || getDefault(field) != null) {
-        return List.of();
-      }
-    }
-    return nullableKeyFields;
+    return missingKeys.findMissingKeyFields(row);
   }
 
-  /** All CSV rows have the same fields, so without a key each would replace the previous one. */
-  private void checkHeaderHasKey(TextRow row) {
-    if (inputRowCount > 0
-        && options.format() instanceof InputFormat.Csv
-        && !findMissingKeyFields(row).isEmpty()) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_DATA,
-          "The header row lacks the key column %1$s, so the rows would replace each other; add it, or list the fields and %1$s=NULL in the header columns"
-              .formatted(mapping.getFields().names().get(nullableKeyFields.getFirst())));
-    }
+  @Override
+  public boolean hasTypedValues(List<@Nullable String> valuesByField) {
+    return mapping.hasTypedValues(valuesByField);
   }
 
   @Override
   public void acceptRow(long lineNumber, TextRow row) {
-    checkHeaderHasKey(row);
-    flushFullBatch();
-    int fieldCount = getFieldCount();
+    missingKeys.checkRow(lineNumber, row);
+    flushFullBlock();
+    int fieldCount = mapping.getFields().names().size();
     for (int field = 0; row.getLength() > Types.MAX_STRING_BYTES && field < fieldCount; field++) {
-      if (rejectOversizedValue(lineNumber, row, field, row.getValue(field))) {
+      if (rejectOversizedValue(lineNumber, row, field, row.getValueLength(field))) {
         return;
       }
     }
     variantValues.clear();
     for (ColumnMapping.FieldVariant variant : mapping.getFieldVariants()) {
       int field = variant.fieldIndex();
-      Text value =
-          row.isPresent(field) ? row.formatValue(field, variant.target()) : getDefault(field);
-      if (rejectOversizedValue(lineNumber, row, field, value)) {
+      byte[] value =
+          row.isPresent(field) ? row.formatValue(field, variant.target()) : defaults.getText(field);
+      if (value != null && rejectOversizedValue(lineNumber, row, field, value.length)) {
         return;
       }
       variantValues.add(value);
     }
-    for (int field = 0; field < fieldCount; field++) {
-      if (!row.isPresent(field) && mapping.isSequenceSource(field)) {
-        unsequencedRows.set(batch.getRowCount());
-      }
-      appendValue(field, row.isPresent(field) ? row.getValue(field) : getDefault(field));
+    block.appendRow(inputRowCount++, lineNumber, row);
+    if (!row.isComplete()) {
+      defaults.completeLastRow(row, block);
     }
     for (int index = 0; index < variantValues.size(); index++) {
-      appendValue(fieldCount + index, variantValues.get(index));
+      block.texts.setValue(fieldCount + index, variantValues.get(index));
     }
-    if (row.getAbsorbedLineCount() > 0) {
-      absorbedLineCountsByRow.put(batch.getRowCount(), row.getAbsorbedLineCount());
-    }
-    String deleteMarker = row.getUnreadDeleteMarker();
-    if (deleteMarker != null) {
-      unreadDeleteMarkersByRow.put(batch.getRowCount(), deleteMarker);
-    }
-    batch.finishRows(1);
-    lineNumbers.add(lineNumber);
-    inputRowIndexes.add(inputRowCount++);
     report.countRow();
     if (!mayHaveTrailingMarker) {
-      flushFullBatch();
+      flushFullBlock();
     }
   }
 
@@ -184,11 +136,7 @@ final class RowBatcher implements RowConsumer {
           "For each of the %d rows of an array at json_root, %s"
               .formatted(rowCount, InputFields.describeIgnoredDeletion(marker)));
     }
-    for (int row = inputRowIndexes.size() - 1;
-        row >= 0 && inputRowIndexes.getLong(row) >= firstRowIndex;
-        row--) {
-      unreadDeleteMarkersByRow.put(row, marker);
-    }
+    block.markRowsDeleted(firstRowIndex, marker);
   }
 
   @Override
@@ -201,66 +149,14 @@ final class RowBatcher implements RowConsumer {
     return mapping.treatsMarkerAsData(fieldIndex);
   }
 
-  /** Rejects the row and returns true if {@code value} exceeds the size limit of a string. */
-  private boolean rejectOversizedValue(
-      long lineNumber, TextRow row, int field, @Nullable Text value) {
-    if (value == null || value.getLength() <= Types.MAX_STRING_BYTES) {
-      return false;
-    }
-    String reason =
-        "column %s has a value of over %d bytes"
-            .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES);
-    MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), reason);
-    rejectRow(lineNumber, reason, value.toString());
-    return true;
-  }
-
-  private int getFieldCount() {
-    return mapping.getFields().names().size();
-  }
-
-  private List<DataType> getBatchTypes() {
-    return Collections.nCopies(getFieldCount() + mapping.getFieldVariants().size(), Types.STRING);
-  }
-
-  private void appendValue(int columnIndex, @Nullable Text value) {
-    if (value == null) {
-      batch.getColumn(columnIndex).appendNull();
-    } else {
-      value.appendTo(batch.getColumn(columnIndex));
-    }
-    batchBytes += Long.BYTES + (value == null ? 0 : value.getLength());
-  }
-
-  private void flushFullBatch() {
-    if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
-      flushRows();
-      startBatch();
-      RequestControl.checkCurrent();
-    }
-  }
-
-  private void startBatch() {
-    batch = new BatchBuilder(getBatchTypes(), lineNumbers.size());
-    batchBytes = 0;
-    lineNumbers.clear();
-    inputRowIndexes.clear();
-    unsequencedRows.clear();
-    unreadDeleteMarkersByRow.clear();
-    absorbedLineCountsByRow.clear();
-  }
-
   @Override
   public void rejectRow(long lineNumber, String reason, String rowText) {
-    boolean endsLoad = options.maxFilterRatio() == 0;
-    if (endsLoad) {
-      flushRows(); // An earlier row may have the first error.
-    }
     report.countRow();
-    inputRowCount++;
-    recordRejection(lineNumber, reason, () -> rowText);
-    if (endsLoad) {
-      report.checkFilterRatio(0);
+    block.appendRejection(inputRowCount++, lineNumber, reason, rowText);
+    if (options.maxFilterRatio() == 0) {
+      flushRows();
+    } else if (block.getByteCount() >= 2 * MAX_BLOCK_BYTES) {
+      flushFullBlock();
     }
   }
 
@@ -273,56 +169,58 @@ final class RowBatcher implements RowConsumer {
     }
     flushRows();
     report.checkFilterRatio(options.maxFilterRatio());
+    missingKeys.checkAllRows();
+  }
+
+  /** Rejects the row and returns true if {@code length} exceeds the size limit of a string. */
+  private boolean rejectOversizedValue(long lineNumber, TextRow row, int field, int length) {
+    if (length <= Types.MAX_STRING_BYTES) {
+      return false;
+    }
+    String reason =
+        "column %s has a value of over %d bytes"
+            .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES);
+    MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), reason);
+    rejectRow(lineNumber, reason, String.valueOf(row.getValue(field)));
+    return true;
+  }
+
+  private static InputBlock createBlock(ColumnMapping mapping) {
+    return new InputBlock(mapping.getFields().names().size(), mapping.getFieldVariants().size());
+  }
+
+  private void flushFullBlock() {
+    if (block.texts.getRowCount() == maxBlockRowCount || block.getByteCount() >= MAX_BLOCK_BYTES) {
+      flushRows();
+      RequestControl.checkCurrent();
+    }
   }
 
   private void flushRows() {
-    Batch rows = batch.build();
-    RowSelection selection =
-        new RowSelection(
-            (row, reason) -> {
-              long lineNumber = lineNumbers.getLong(row);
-              MultilineRecords.requireSingleRow(
-                  lineNumber, absorbedLineCountsByRow.get(row), reason);
-              recordRejection(lineNumber, reason, () -> describeRow(rows, row));
-            });
-    report.countUnselected(
-        mapping.appendRows(
-            rows,
-            unsequencedRows,
-            unreadDeleteMarkersByRow,
-            selection,
-            row -> lastStoredRowIndex = inputRowIndexes.getLong(row),
-            load));
+    appendBlock(mapping.convertBlock(block, load));
+    if (block.getByteCount() > 2 * MAX_BLOCK_BYTES) {
+      block = createBlock(mapping); // One long row must not keep large arrays reachable.
+    }
+    block.clear();
+  }
+
+  private void appendBlock(ConvertedBlock converted) {
+    load.appendConvertedRows(converted.rows(), converted.selection());
+    report.countUnselected(converted.unselectedCount());
+    for (int row = converted.rows().getRowCount() - 1; mayHaveTrailingMarker && row >= 0; row--) {
+      if (converted.selection().isSelected(row) && !converted.isDeletion().test(row)) {
+        lastStoredRowIndex = converted.input().getInputRowIndex(row);
+        break;
+      }
+    }
+    for (InputBlock.Rejection rejection : converted.input().sortRejections()) {
+      if (columnChanges != null) {
+        columnChanges.checkRejection(mapping.getTable());
+      }
+      report.recordRejection(rejection.lineNumber(), rejection.reason(), rejection.rowText());
+    }
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);
     }
-  }
-
-  private void recordRejection(long lineNumber, String reason, Supplier<String> rowText) {
-    if (columnChanges != null) {
-      columnChanges.checkRejection(mapping.getTable());
-    }
-    report.recordRejection(lineNumber, reason, rowText);
-  }
-
-  private @Nullable Text getDefault(int field) {
-    return defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
-  }
-
-  private Optional<Text> findDefault(int field) {
-    return mapping
-        .findDefaultSource(field)
-        .flatMap(
-            column ->
-                Optional.ofNullable(
-                        RowConverter.getDefault(column, load.getStartTime(), options.timeZone()))
-                    .map(value -> TextCodec.format(value, column.getColumn().getType())))
-        .map(Text::of);
-  }
-
-  private String describeRow(Batch rows, int row) {
-    return IntStream.range(0, getFieldCount())
-        .mapToObj(field -> Objects.toString(rows.getColumn(field).getText(row), "\\N"))
-        .collect(Collectors.joining(", ", "[", "]"));
   }
 }

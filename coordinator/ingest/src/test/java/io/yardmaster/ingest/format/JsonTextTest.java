@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,10 @@ class JsonTextTest {
   /** As a quoted string it would be stored; as a document it is rejected. */
   @Test
   void doesNotQuoteSerializedDocumentThatIsTooDeep() {
-    assertThat(JsonText.convertString(nestArrays(2_000))).isEqualTo(nestArrays(2_000));
+    TextBuffer text = new TextBuffer();
+    text.appendBytes(nestArrays(2_000).getBytes(UTF_8));
+
+    assertThat(JsonText.isSerializedDocument(text.bytes, 0, text.length)).isTrue();
   }
 
   private static String nestArrays(int depth) {

@@ -52,7 +52,7 @@ class StoredDefaultTest {
   private @Nullable Object convertValue(ColumnConverter converter, DataType type, Object value) {
     return converter
         .convertValues(
-            Vector.of(type, value),
+            new InputColumn.Computed(Vector.of(type, value)),
             new RowSelection((_, reason) -> rejections.add(reason)),
             _ -> false)
         .getObject(0);

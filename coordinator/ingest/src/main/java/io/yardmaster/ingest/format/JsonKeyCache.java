@@ -1,0 +1,93 @@
+package io.yardmaster.ingest.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the keys of the objects at one path without decoding them again. A key is first compared
+ * with the one that followed its predecessor last time, and else looked up by its bytes.
+ *
+ * @param <T> what a key stands for
+ */
+final class JsonKeyCache<T> {
+  private static final int MAX_CACHED_KEY_BYTES = 256;
+
+  /** Bounds the cost of colliding keys, and with the table's size the memory. */
+  private static final int MAX_CHAIN_LENGTH = 4;
+
+  /** A key as the input spells it. */
+  static final class Key<T> {
+    final String name;
+    final boolean isDeleteMarker;
+    final @Nullable T value;
+    private final BytePattern bytes;
+
+    /** Whether the input can have {@link #bytes} without an escape, and the cache holds the key. */
+    private boolean isPredictable;
+
+    private @Nullable Key<T> successor;
+    private @Nullable Key<T> nextInChain;
+
+    private Key(String name, BytePattern bytes, @Nullable T value) {
+      this.name = name;
+      this.bytes = bytes;
+      this.value = value;
+      isDeleteMarker = InputFields.isDeleteMarker(name);
+    }
+  }
+
+  private final Function<String, @Nullable T> resolver;
+  private final @Nullable Key<T>[] chains;
+  private final TextBuffer text = new TextBuffer();
+
+  /** Precedes the first key of each object. */
+  private final Key<T> start = new Key<>("", BytePattern.of(""), null);
+
+  /** {@code resolver} returns null for an unknown key. */
+  @SuppressWarnings("unchecked") // Java cannot create a generic array.
+  JsonKeyCache(int expectedKeyCount, Function<String, @Nullable T> resolver) {
+    this.resolver = resolver;
+    chains = (Key<T>[]) new Key<?>[4 * Integer.highestOneBit(expectedKeyCount + 8)];
+  }
+
+  /** Consumes a key and its colon. {@code previous} is null for the first key of an object. */
+  Key<T> readKey(JsonScanner scanner, @Nullable Key<T> previous) throws IOException {
+    Key<T> predecessor = previous == null ? start : previous;
+    Key<T> key = predecessor.successor;
+    if (key == null || !scanner.trySkipKey(key.bytes)) {
+      key = lookUpKey(scanner);
+      predecessor.successor = key.isPredictable ? key : null;
+    }
+    return key;
+  }
+
+  private Key<T> lookUpKey(JsonScanner scanner) throws IOException {
+    text.length = 0;
+    scanner.readKey(text);
+    long hash = 0;
+    for (int index = 0; index < text.length; index += Long.BYTES) {
+      long word = Words.readWord(text.bytes, index) & Words.maskBytes(text.length - index);
+      hash = (hash + word) * 0x9E3779B97F4A7C15L;
+    }
+    int chainIndex = (int) (hash >>> Long.numberOfLeadingZeros(chains.length - 1L));
+    int chainLength = 0;
+    for (Key<T> key = chains[chainIndex]; key != null; key = key.nextInChain) {
+      if (key.bytes.getLength() == text.length && key.bytes.matchesAt(text.bytes, 0, text.length)) {
+        return key;
+      }
+      chainLength++;
+    }
+    String name = text.decodeFrom(0);
+    Key<T> key =
+        new Key<>(
+            name, new BytePattern(Arrays.copyOf(text.bytes, text.length)), resolver.apply(name));
+    if (chainLength < MAX_CHAIN_LENGTH && text.length <= MAX_CACHED_KEY_BYTES) {
+      key.isPredictable = name.chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\');
+      key.nextInChain = chains[chainIndex];
+      chains[chainIndex] = key;
+    }
+    return key;
+  }
+}

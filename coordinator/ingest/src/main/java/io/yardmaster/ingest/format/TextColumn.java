@@ -1,0 +1,90 @@
+package io.yardmaster.ingest.format;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.ColumnDecoder;
+import io.yardmaster.engine.vector.LittleEndian;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The texts of one column, as {@linkplain Cells cells} in a padded array. */
+public final class TextColumn {
+  private final byte[] bytes;
+  private final long[] cells;
+  private final int firstIndex;
+  private final int stride;
+  private final int rowCount;
+
+  TextColumn(byte[] bytes, long[] cells, int firstIndex, int stride, int rowCount) {
+    this.bytes = bytes;
+    this.cells = cells;
+    this.firstIndex = firstIndex;
+    this.stride = stride;
+    this.rowCount = rowCount;
+  }
+
+  /** Copies a vector of the type STRING. */
+  public static TextColumn copyOf(Vector strings) {
+    TextBuffer text = new TextBuffer();
+    long[] cells = new long[strings.size()];
+    for (int row = 0; row < cells.length; row++) {
+      int length = strings.getStringLength(row);
+      cells[row] =
+          Cells.createCell(strings.isNull(row) ? Cells.NULL : Cells.TEXT, text.length, length);
+      text.appendBytes(strings.getStringBytes(), strings.getStringOffset(row), length);
+    }
+    return new TextColumn(text.bytes, cells, 0, 1, cells.length);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public long getCell(int row) {
+    return cells[firstIndex + row * stride];
+  }
+
+  /** Returns null for a value that is NULL or missing. */
+  public @Nullable String getText(int row) {
+    return Cells.decodeValue(getCell(row), bytes);
+  }
+
+  /**
+   * Returns a copy without spare capacity. It goes through the batch encoding, because {@link
+   * VectorBuilder} has no other way to append many strings at once.
+   */
+  public Vector toVector() {
+    int byteCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      byteCount += Cells.getLength(getCell(row));
+    }
+    int offsetsOffset = Math.ceilDiv(rowCount, Byte.SIZE);
+    int valuesOffset = offsetsOffset + (rowCount + 1) * Integer.BYTES;
+    TextBuffer encoded = new TextBuffer();
+    encoded.reserveBytes(valuesOffset + byteCount);
+    encoded.length = valuesOffset;
+    byte[] data = encoded.bytes;
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long cell = getCell(row);
+      int validityBit = Cells.hasValue(cell) ? 1 : 0;
+      valueCount += validityBit;
+      data[row >>> 3] |= (byte) (validityBit << (row & 7));
+      encoded.appendWords(bytes, Cells.getOffset(cell), Cells.getLength(cell));
+      LittleEndian.write(
+          data,
+          offsetsOffset + (row + 1) * Integer.BYTES,
+          Integer.BYTES,
+          encoded.length - valuesOffset);
+    }
+    VectorBuilder strings = new VectorBuilder(Types.STRING, rowCount);
+    int validityOffset = valueCount == rowCount ? ColumnDecoder.NO_VALIDITY : 0;
+    ColumnDecoder.appendRows(
+        strings, data, validityOffset, valuesOffset, offsetsOffset, 0, rowCount);
+    return strings.build();
+  }
+}
