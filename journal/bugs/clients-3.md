@@ -14,5 +14,8 @@ column's name with such question marks. `/api/query` refuses a body that is not 
 
 **Test:** `HeaderEncodingTest` and `IgnoredInputTest.refusesColumnNameThatClientEncodedWithQuestionMarks`.
 
-**Remaining:** Question marks that a client puts into a literal, or into a JSON key that is no column's name, cannot be told from
-intended ones.
+**Second fix:** A constant in `columns`, `where` or `delete` is refused if it has two question marks in a row, and so is such a key in `jsonpaths`. From a
+Java client, which its `User-Agent` shows, so is the constant `'?'`. `\?` writes an intended one. Tests: `dropsNoRowForLiteralThatClientEncodedWithQuestionMarks`
+and `refusesQuestionMarksThatMayReplaceCharacters`.
+
+**Remaining:** One question mark among other characters, as in `'Krak?w'`, is accepted: regular expressions and URLs have them.

@@ -10,4 +10,5 @@ Found by an independent tester (a model) of the fixes.
 
 **Test.** `FieldMappingTest.namesCauseOfFailure`. The case was written with the fix; the tester's script showed the bug.
 
-**Limit.** A header line that `skip_lines` skips names no fields, so a marker that only it names is not recognized.
+**Second fix.** A marker that only a skipped header line named was not recognized. A skipped line with a value for each field now declares its
+markers, as a header row does. Test: `IgnoredInputTest.storesNoRowWithDeleteMarkerOfSkippedHeaderLine`.

@@ -242,7 +242,9 @@ final class CsvHeader {
       List<String> names = values.stream().map(CsvHeader::normalizeValue).toList();
       if (names.stream().flatMapToInt(String::codePoints).anyMatch(Character::isLetter)) {
         headerRows.add(names);
-        names.stream().filter(name -> !name.isEmpty()).forEach(name -> initials.set(name.charAt(0)));
+        names.stream()
+            .filter(name -> !name.isEmpty())
+            .forEach(name -> initials.set(name.charAt(0)));
       }
     }
   }

@@ -161,8 +161,7 @@ final class CsvRecord {
       lines.checkEncoding();
       throw e;
     }
-    hasOuterLineBreak |=
-        lines.getLength() > 0 && isLineBreak(lines.getBytes()[lines.getEnd() - 1]);
+    hasOuterLineBreak |= lines.getLength() > 0 && isLineBreak(lines.getBytes()[lines.getEnd() - 1]);
   }
 
   private void splitValues(@Nullable BytePattern openingQuote, QuoteMode quoteMode)

@@ -22,8 +22,8 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extracts the fields of a row in one pass, by walking a trie of their paths.
- * Numbers keep their exact text, and an object or array becomes its JSON text.
+ * Extracts the fields of a row in one pass, by walking a trie of their paths. Numbers keep their
+ * exact text, and an object or array becomes its JSON text.
  */
 final class JsonFieldExtractor {
   private static final int MAX_TRACKED_UNKNOWN_KEYS = 1024;

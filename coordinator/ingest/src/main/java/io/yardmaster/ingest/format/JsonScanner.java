@@ -196,7 +196,9 @@ final class JsonScanner extends InputBuffer {
     }
     if (depth == 0
         && requestBytes(1)
-        && (kind == Cells.TEXT ? bytes[position] > ' ' : Character.isLetterOrDigit(bytes[position]))) {
+        && (kind == Cells.TEXT
+            ? bytes[position] > ' '
+            : Character.isLetterOrDigit(bytes[position]))) {
       throw createError("white space between documents");
     }
     return kind;

@@ -186,7 +186,6 @@ final class LineReader {
     for (int index = start; index < end; index += Long.BYTES) {
       seenBits |= Words.readWord(bytes, index);
     }
-    wellFormed &=
-        (seenBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(bytes, start, end - start);
+    wellFormed &= (seenBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(bytes, start, end - start);
   }
 }

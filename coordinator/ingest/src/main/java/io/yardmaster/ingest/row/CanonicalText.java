@@ -198,7 +198,8 @@ final class CanonicalText {
       return UNPARSED;
     }
     long micros =
-        days * Dates.MICROS_PER_DAY + ((hour * 60L + minute) * 60 + second) * Dates.MICROS_PER_SECOND;
+        days * Dates.MICROS_PER_DAY
+            + ((hour * 60L + minute) * 60 + second) * Dates.MICROS_PER_SECOND;
     return end - start == DATETIME_LENGTH
         ? micros
         : applySuffix(micros, bytes, start + DATETIME_LENGTH, end);
@@ -265,7 +266,9 @@ final class CanonicalText {
     return isValid ? LocalDate.of(year, month, day).toEpochDay() : UNPARSED;
   }
 
-  /** {@code difference} is a word XOR a template that has the digit 0 outside {@code separators}. */
+  /**
+   * {@code difference} is a word XOR a template that has the digit 0 outside {@code separators}.
+   */
   private static boolean matchesTemplate(long difference, long separators) {
     return Words.matchBelow(difference, 10) == Words.HIGH_BITS && (difference & separators) == 0;
   }

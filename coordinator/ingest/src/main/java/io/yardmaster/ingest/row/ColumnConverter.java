@@ -103,7 +103,11 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
     }
     Object value = ColumnValues.convertValue(source, sourceType, column, timeZone);
     if (value == null && (strict || ColumnValues.holdsJson(column))) {
-      rejectValue(selection, TextCodec.format(source, sourceType), row, ColumnValues.describeExpectedForm(column));
+      rejectValue(
+          selection,
+          TextCodec.format(source, sourceType),
+          row,
+          ColumnValues.describeExpectedForm(column));
     }
     return value;
   }
@@ -145,9 +149,6 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
         row,
         "column %s of type %s cannot hold the value '%s': expected %s"
             .formatted(
-                column.getName(),
-                column.getDeclaredType(),
-                abbreviateText(text),
-                expectedForm));
+                column.getName(), column.getDeclaredType(), abbreviateText(text), expectedForm));
   }
 }

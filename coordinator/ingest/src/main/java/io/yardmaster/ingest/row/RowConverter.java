@@ -114,7 +114,11 @@ public final class RowConverter {
   }
 
   private Vector convertColumn(
-      int index, int count, List<InputColumn> input, RowSelection selection, IntPredicate needsNoValue) {
+      int index,
+      int count,
+      List<InputColumn> input,
+      RowSelection selection,
+      IntPredicate needsNoValue) {
     ColumnDefinition column = writtenColumns.get(index);
     InputColumn values =
         isInput(column)

@@ -9,11 +9,40 @@ import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Refuses headers that a client has encoded in another character set than UTF-8. */
 final class HeaderEncoding {
+  /** A constant of SQL, whose content is group 2. */
+  private static final Pattern LITERAL = Pattern.compile("(['\"])((?:\\\\.|(?!\\1)[^\\\\])*+)\\1");
+
+  /** The HTTP libraries of Java send ? for a character that ISO 8859-1 lacks. */
+  private static final Pattern JAVA_USER_AGENT = Pattern.compile("Java|Apache-HttpClient");
+
   private HeaderEncoding() {}
+
+  /**
+   * Throws for a constant whose question marks probably replace other characters: two in a row, or
+   * from a Java client also one alone.
+   */
+  static void checkLiterals(HeaderReader headers) {
+    for (String name : List.of("columns", "where", "delete")) {
+      String sql = headers.findText(name).orElse("");
+      Matcher literals = LITERAL.matcher(sql.indexOf('?') < 0 ? "" : sql);
+      while (literals.find()) {
+        String content = literals.group(2);
+        if (content.contains("??")
+            || (content.equals("?")
+                && JAVA_USER_AGENT.matcher(headers.findText("user-agent").orElse("")).find())) {
+          throw createError(
+              "The header %s has the constant %s, whose question marks may replace characters that the client could not encode (write \\? for an intended one)"
+                  .formatted(name, literals.group()));
+        }
+      }
+    }
+  }
 
   /** Throws if the value had bytes that are not UTF-8, which were decoded to U+FFFD. */
   static void checkValue(String header, String value) {
@@ -29,7 +58,14 @@ final class HeaderEncoding {
     if (options.format() instanceof InputFormat.Json json) {
       json.paths().stream()
           .flatMap(path -> path.getMemberNames().stream())
-          .forEach(name -> checkName("jsonpaths", name, table));
+          .forEach(name -> checkKey(name, table));
+    }
+  }
+
+  private static void checkKey(String key, Table table) {
+    checkName("jsonpaths", key, table);
+    if (key.contains("??") && table.findColumn(key).isEmpty()) {
+      throw createError("The header jsonpaths has question marks in the key " + key);
     }
   }
 

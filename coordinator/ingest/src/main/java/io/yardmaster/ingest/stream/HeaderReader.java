@@ -6,8 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -24,8 +25,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads typed values from request headers. An invalid value is an error that names its header. */
-final class HeaderReader {
+/**
+ * Reads typed values from request headers. An invalid value is an error that names its header. A
+ * name may have hyphens for its underscores and dots, because proxies such as nginx drop the
+ * others.
+ */
+public final class HeaderReader {
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(?:[xX]((?:\\p{XDigit}{2})++)|([tnr\\\\]))");
   private static final int MAX_DELIMITER_LENGTH = 200;
@@ -33,34 +38,47 @@ final class HeaderReader {
       ImmutableMap.of("true", true, "false", false);
   private static final Splitter NAME_SPLITTER =
       Splitter.on(',').trimResults(CharMatcher.anyOf(" \t`")).omitEmptyStrings();
+  private static final CharMatcher WORD_SEPARATORS = CharMatcher.anyOf("-.");
 
-  private final Map<String, String> headers;
+  /** By normalized name. A name has several values only if its spellings disagree. */
+  private final SetMultimap<String, String> values = LinkedHashMultimap.create();
+
   private final Set<String> requestedNames = new HashSet<>();
 
   /** The keys of {@code headers} are in lower case. */
-  HeaderReader(Map<String, String> headers) {
-    this.headers = headers;
+  public HeaderReader(Map<String, String> headers) {
+    headers.forEach(
+        (name, value) -> {
+          // An empty header counts as absent, as in Doris.
+          if (!value.isEmpty()) {
+            values.put(normalizeName(name), value);
+          }
+        });
   }
 
-  /** Throws if a header was looked for, and missed because the request spells it with hyphens. */
-  void checkSpelling() {
-    for (String name : headers.keySet()) {
-      String expectedName = name.replace('-', '_');
-      if (requestedNames.contains(expectedName) && !headers.containsKey(expectedName)) {
-        throw createError(name, "the spelling " + expectedName);
+  /** Throws if a header that was looked for has different values under two spellings. */
+  public void checkSpellings() {
+    for (String name : requestedNames) {
+      Set<String> texts = values.get(normalizeName(name));
+      if (texts.size() > 1) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The header %s has the values %s under different spellings; send only one"
+                .formatted(name, texts));
       }
     }
   }
 
   /** Throws if a header that was looked for is not UTF-8. */
   void checkEncoding() {
-    requestedNames.forEach(name -> HeaderEncoding.checkValue(name, headers.getOrDefault(name, "")));
+    for (String name : requestedNames) {
+      values.get(normalizeName(name)).forEach(value -> HeaderEncoding.checkValue(name, value));
+    }
   }
 
-  /** An empty header counts as absent, as in Doris. */
-  Optional<String> findText(String name) {
+  public Optional<String> findText(String name) {
     requestedNames.add(name);
-    return Optional.ofNullable(Strings.emptyToNull(headers.get(name)));
+    return values.get(normalizeName(name)).stream().findFirst();
   }
 
   /** {@code parser} returns null for invalid text. */
@@ -135,6 +153,10 @@ final class HeaderReader {
         ErrorCode.INVALID_ARGUMENT,
         "Unsupported header %s:%s, expected %s"
             .formatted(name, findText(name).orElse(""), expectedForm));
+  }
+
+  private static String normalizeName(String name) {
+    return WORD_SEPARATORS.replaceFrom(name, '_');
   }
 
   private static String decodeEscape(MatchResult escape) {

@@ -71,7 +71,8 @@ final class MissingKeyCheck {
               ErrorCode.INVALID_DATA,
               "The header row lacks the key column %1$s, so the rows would replace each other; add it, or list the fields and %1$s=NULL in the header columns"
                   .formatted(fieldNames.get(keyFields.getFirst())))
-          : createJsonError("Line %d: several rows lack".formatted(lineNumber), keyFields.getFirst());
+          : createJsonError(
+              "Line %d: several rows lack".formatted(lineNumber), keyFields.getFirst());
     }
   }
 

@@ -76,8 +76,9 @@ record StreamLoadOptions(
             timeout.orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
             timeout.orElse(Duration.ZERO),
             twoPhase);
-    headers.checkSpelling();
+    headers.checkSpellings();
     headers.checkEncoding();
+    HeaderEncoding.checkLiterals(headers);
     return options;
   }
 

@@ -15,6 +15,18 @@ class HeaderEncodingTest {
     assertThat(readOptions("user-agent", "Z\uFFFDrich")).isNotNull();
   }
 
+  @Test
+  void refusesQuestionMarksThatMayReplaceCharacters() {
+    Map<String, String> javaHeaders =
+        Map.of("user-agent", "Apache-HttpClient/4.5.13", "columns", "x,city=nullif(x,'?')");
+
+    assertThatThrownBy(() -> readOptions("where", "note='it\\'s' and city like \"%??%\""))
+        .hasMessageContainingAll("header where", "%??%", "UTF-8");
+    assertThatThrownBy(() -> StreamLoadOptions.read(new HeaderReader(javaHeaders), ZoneOffset.UTC))
+        .hasMessageContainingAll("header columns", "'?'");
+    assertThat(readOptions("where", "city in ('?', '\\?\\?') or city regexp 'a?b?'")).isNotNull();
+  }
+
   private static StreamLoadOptions readOptions(String name, String value) {
     return StreamLoadOptions.read(new HeaderReader(Map.of(name, value)), ZoneOffset.UTC);
   }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -145,6 +146,56 @@ class InputFormatTest {
         .hasMessageContaining("not valid UTF-8");
     assertThatThrownBy(() -> readRows("", new byte[TextRow.MAX_BYTES + 1]))
         .hasMessageContaining("maxRowBytes");
+  }
+
+  static Stream<Arguments> listWrongLineDelimiters() {
+    String crlf = " line_delimiter:\\r\\n";
+    return Stream.of(
+        arguments(2, COMMAS + crlf + " skip_lines:1", "id,note\n1,a\n2,b\n"),
+        arguments(2, COMMAS + " skip_lines:1", "id,note|1,a|2,b"),
+        arguments(2, COMMAS + " line_delimiter:| skip_lines:1", "id,note\n1,a\n"),
+        arguments(2, COMMAS + crlf, "1,a\n"),
+        arguments(2, COMMAS + " line_delimiter:|", "1,a\n"),
+        arguments(2, COMMAS + " line_delimiter:\\r", "1,a\r\n2,b"),
+        arguments(2, COMMAS, "1,a\r\r\n2,b\r\r\n"),
+        arguments(1, "", "IE1\rIE2\rIE3"),
+        arguments(1, crlf, "IE1\nIE2"),
+        arguments(1, "line_delimiter:|", "IE1\nIE2"),
+        arguments(1, NAMED, "code\rIE1\rIE2"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWrongLineDelimiters")
+  void refusesBodyWithAnotherLineDelimiter(int fieldCount, String headers, String body) {
+    InputFields fields =
+        new InputFields(
+            List.of("id", "note").subList(0, fieldCount),
+            /* explicit= */ true,
+            Collections.nCopies(fieldCount, Target.TEXT_COLUMN));
+
+    assertThatThrownBy(() -> readRows(headers, body.getBytes(UTF_8), fields))
+        .hasMessageContaining("line_delimiter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+  void refusesWideEncodingWithoutByteOrderMark(String charset) {
+    for (String body : List.of("1,a\n2,b", "Москва,Тверь")) {
+      assertThatThrownBy(() -> readRows(COMMAS, body.getBytes(charset)), body)
+          .hasMessageContaining("UTF-16");
+    }
+  }
+
+  @Test
+  void streamsJsonLineThatExceedsTheRowLimit() throws IOException {
+    String row = "{\"id\":1,\"note\":\"" + "é".repeat(40) + "\"}";
+    String array = "[" + (row + ",").repeat(99_999) + row + "]";
+    String headers = JSON + " read_json_by_line:true strip_outer_array:true";
+
+    assertThat(readRows(headers, (array + "\r\n{\"id\":2}").getBytes(UTF_8)))
+        .isEqualTo(("1|" + "é".repeat(40) + " ").repeat(100_000) + "2|missing");
+    assertThatThrownBy(() -> readRows(headers, (array + "\n" + array + "]").getBytes(UTF_8)))
+        .hasMessageStartingWith("Line 2: invalid JSON: found ']'");
   }
 
   @ParameterizedTest

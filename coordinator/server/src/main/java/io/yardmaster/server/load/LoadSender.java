@@ -1,5 +1,6 @@
 package io.yardmaster.server.load;
 
+import io.yardmaster.ingest.stream.HeaderReader;
 import io.yardmaster.server.http.HttpCall;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -30,7 +31,8 @@ enum LoadSender {
     String userAgent = call.findHeader("user-agent").orElse("");
     String label = findLabel(call).orElse("");
     // With group_commit these clients send no label, and only their HTTP library identifies them.
-    boolean omitsLabel = label.isEmpty() && call.findHeader("group_commit").isPresent();
+    boolean omitsLabel =
+        label.isEmpty() && new HeaderReader(call.headers()).findText("group_commit").isPresent();
     if (label.contains(KAFKA_LABEL_SEPARATOR)
         || (omitsLabel && userAgent.startsWith("Apache-HttpClient"))) {
       return KAFKA_CONNECTOR;

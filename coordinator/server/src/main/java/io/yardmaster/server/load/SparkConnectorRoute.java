@@ -1,6 +1,7 @@
 package io.yardmaster.server.load;
 
 import com.google.common.base.Splitter;
+import io.yardmaster.ingest.stream.HeaderReader;
 import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
@@ -69,7 +70,7 @@ record SparkConnectorRoute(BasicAuthentication authentication, HttpRoute delegat
             .map(label -> LABEL_SUFFIX.matcher(label).find())
             .orElseGet(
                 () ->
-                    call.findHeader("group_commit").isPresent()
+                    new HeaderReader(call.headers()).findText("group_commit").isPresent()
                         && call.findHeader("transfer-encoding").isPresent());
   }
 

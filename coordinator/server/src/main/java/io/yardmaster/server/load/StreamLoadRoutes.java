@@ -12,6 +12,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.stream.HeaderReader;
 import io.yardmaster.ingest.stream.LoadBody;
 import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.ingest.stream.StreamLoadReply;
@@ -113,7 +114,7 @@ final class StreamLoadRoutes {
   }
 
   private Map<String, String> addDefaultHeaders(Map<String, String> headers) {
-    return isStrictByDefault
+    return isStrictByDefault || new HeaderReader(headers).findText("strict_mode").isPresent()
         ? headers
         : ImmutableMap.<String, String>builder()
             .put("strict_mode", "false")

@@ -9,6 +9,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.stream.HeaderReader;
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
@@ -66,8 +67,10 @@ final class TransactionRoutes {
   private CompletableFuture<HttpReply> finishTransaction(HttpCall call, Identity identity) {
     MetadataImage image = Futures.await(metadata.awaitReadBarrier());
     Database database = getDatabase(call, identity, image);
-    String operation = Ascii.toLowerCase(call.findHeader("txn_operation").orElse(""));
-    Optional<String> txnId = call.findHeader("txn_id");
+    HeaderReader headers = new HeaderReader(call.headers());
+    String operation = Ascii.toLowerCase(headers.findText("txn_operation").orElse(""));
+    Optional<String> txnId = headers.findText("txn_id");
+    headers.checkSpellings();
     Optional<String> reference = txnId.or(() -> call.findHeader("label"));
     if (reference.isEmpty() || !(operation.equals("commit") || operation.equals("abort"))) {
       return refuseCall("Expected the headers txn_operation (commit or abort) and txn_id or label");

@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Input that no column reads, and that must not be ignored. */
 class IgnoredInputTest {
@@ -41,16 +38,15 @@ class IgnoredInputTest {
   }
 
   @Test
-  @Tag("long")
-  @ExpectedToFail(
-      value = "CLIENTS-35: a delete marker that only a skipped header line names is ignored",
-      withExceptions = AssertionError.class)
   void storesNoRowWithDeleteMarkerOfSkippedHeaderLine() {
     createTable("v", "UNIQUE");
 
-    var _ =
-        database.sendLoad(
-            "t", "k,v,__DORIS_DELETE_SIGN__\n1,5,1", "skip_lines:1", "columns:k,v,unused");
+    database.assertLoadFails(
+        "marks the row as deleted",
+        "t",
+        "k,v,__DORIS_DELETE_SIGN__\n1,5,1",
+        "skip_lines:1",
+        "columns:k,v,unused");
 
     assertThat(database.executeSql("SELECT * FROM $db.t")).isEmpty();
   }
@@ -65,10 +61,6 @@ class IgnoredInputTest {
   }
 
   @Test
-  @Tag("long")
-  @ExpectedToFail(
-      value = "CLIENTS-3: question marks that a client substitutes in a literal look intended",
-      withExceptions = AssertionFailedError.class)
   void dropsNoRowForLiteralThatClientEncodedWithQuestionMarks() {
     database.executeSql(
         "CREATE TABLE $db.t (k INT, city VARCHAR(9)) DISTRIBUTED BY HASH(k) BUCKETS 1");
@@ -79,6 +71,48 @@ class IgnoredInputTest {
     assertThat(database.executeSql("SELECT k FROM $db.t"))
         .as("%s", reply)
         .isEqualTo(reply.path("Status").asText().equals("Success") ? List.of("[1]") : List.of());
+  }
+
+  @Test
+  void readsEscapedQuestionMarksInLiteral() {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, city VARCHAR(9)) DISTRIBUTED BY HASH(k) BUCKETS 1");
+
+    database.loadRows("t", "1,??\n2,Cork", "where:city = '\\?\\?'");
+
+    assertThat(database.executeSql("SELECT k FROM $db.t")).containsExactly("[1]");
+  }
+
+  @Test
+  void skipsNoValidRowAsHeader() {
+    createTable("v", "DUPLICATE");
+    String rows = "7,5\n8,6\n";
+
+    database.assertLoadFails("lower skip_lines", "t", rows, "skip_lines:1");
+    database.assertLoadFails("lower skip_lines", "t", "k,v\n" + rows, "skip_lines:9");
+    database.assertLoadFails("format:csv if", "t", rows, "format:csv_with_names", "columns:k,v");
+    database.assertLoadFails(
+        "format:csv_with_names if", "t", "k,v\n" + rows, "format:csv_with_names_and_types");
+    database.loadRows("t", "0,1\n" + rows, "skip_lines:1");
+    database.loadRows("t", "Number,2024\n" + rows, "skip_lines:1");
+    database.loadRows("t", "k,v", "skip_lines:1");
+
+    assertThat(database.executeSql("SELECT count(*) FROM $db.t")).containsExactly("[4]");
+  }
+
+  @Test
+  void readsHeadersThatAreSpelledWithHyphens() {
+    createTable("v", "UNIQUE");
+    database.loadRows("t", "1,5\n2,6");
+
+    database.loadRows("t", "2,0", "merge-type:DELETE");
+    database.loadRows("t", "3,7", "two-phase-commit:true", "two_phase_commit:true", "label:later");
+    database.assertLoadFails(
+        "merge_type has the values", "t", "1,0", "merge-type:DELETE", "merge_type:APPEND");
+
+    assertThat(database.executeSql("SELECT * FROM $db.t")).containsExactly("[1, 5]");
+    database.commitLabel("later", "txn-operation");
+    assertThat(database.executeSql("SELECT count(*) FROM $db.t")).containsExactly("[2]");
   }
 
   @Test

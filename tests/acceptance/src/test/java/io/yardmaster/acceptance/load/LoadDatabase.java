@@ -121,12 +121,16 @@ final class LoadDatabase {
   }
 
   void commitLabel(String label) {
+    commitLabel(label, "txn_operation");
+  }
+
+  void commitLabel(String label, String operationHeader) {
     JsonNode reply =
         curl.sendPut(
             "/api/%s/_stream_load_2pc".formatted(name),
             "",
             "label:" + label,
-            "txn_operation:commit");
+            operationHeader + ":commit");
     assertThat(reply.path("state").asText()).as("%s", reply).isEqualTo("VISIBLE");
   }
 }

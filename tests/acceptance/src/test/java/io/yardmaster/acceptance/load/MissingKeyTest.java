@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks loads whose rows lack the nullable key of a UNIQUE table. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -52,19 +51,27 @@ class MissingKeyTest {
     String rows = "{'id':null,'ID':1}{'hub':'cork','x':1}{'hub':'mayo'}{'id':2,'HUB':'bray'}";
 
     assertSuccess(sendLoad(JSON_PATH_HEADERS, rows));
-    assertSuccess(sendLoad(JSON_HEADERS, "{'hub':'cork','x':1}{'hub':'mayo','x':2}"));
+    assertSuccess(sendLoad(JSON_HEADERS, "{'hub':'cork','x':1}{'id':null,'x':2}{'hub':'mayo'}"));
     assertSuccess(sendLoad(CSV_HEADERS, "id\n\\N\n\\N\n"));
     assertSuccess(sendLoad(CSV_HEADERS, "hub\ncork\n"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-45: a JSON key under an unrelated name is read as an omitted NULL",
-      withExceptions = AssertionError.class)
   void refusesRowsWithKeyUnderUnrelatedName() {
     assertFailure(
         sendLoad(JSON_HEADERS, "{'shipment_id':1,'hub':'cork'}{'shipment_id':2,'hub':'mayo'}"),
         "column id");
+  }
+
+  @Test
+  void refusesRowsThatAllHavePartOfTheKeyUnderUnrelatedName() {
+    client.executeSql(
+        "CREATE TABLE %s.stops (hub VARCHAR(8), id INT) UNIQUE KEY (hub, id) DISTRIBUTED BY HASH (hub) BUCKETS 1"
+            .formatted(database));
+    String rows = "{\"hub\":\"cork\",\"stop\":1}{\"hub\":\"cork\",\"stop\":2}";
+
+    assertFailure(client.sendStreamLoad(database, "stops", JSON_HEADERS, rows), "column id");
+    assertSuccess(client.sendStreamLoad(database, "stops", JSON_HEADERS, rows + "{\"id\":3}"));
   }
 
   private JsonNode sendLoad(Map<String, String> headers, String body) {
