@@ -5,7 +5,6 @@ import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.yardmaster.ingest.format.InputFields.Target;
-import io.yardmaster.ingest.format.JsonKeyCache.Key;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
@@ -181,7 +180,7 @@ final class JsonFieldExtractor {
   private void visitChildren(JsonScanner scanner, TrieNode node) throws IOException {
     int first = scanner.peekToken();
     if (first == '{') {
-      Key<TrieNode> key = null;
+      JsonKeyCache.Key<TrieNode> key = null;
       for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement('}')) {
         key = getKeys(node).readKey(scanner, key);
         TrieNode child = key.value;
@@ -209,8 +208,8 @@ final class JsonFieldExtractor {
   }
 
   /** Reads a member that is no field so far. Returns {@code key}, unless it is now outdated. */
-  private @Nullable Key<TrieNode> visitOtherMember(
-      JsonScanner scanner, TrieNode node, Key<TrieNode> key) throws IOException {
+  private JsonKeyCache.@Nullable Key<TrieNode> visitOtherMember(
+      JsonScanner scanner, TrieNode node, JsonKeyCache.Key<TrieNode> key) throws IOException {
     if (key.value != null) {
       visitChildren(scanner, key.value);
       return key;

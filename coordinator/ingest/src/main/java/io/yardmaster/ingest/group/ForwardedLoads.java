@@ -1,8 +1,6 @@
 package io.yardmaster.ingest.group;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
-import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
@@ -28,7 +26,7 @@ final class ForwardedLoads {
         .addAllColumns(schema.columns())
         .setPartial(schema.partial())
         .addAllDistributionColumnIds(schema.distributionColumnIds())
-        .putAllBatchesByPartitionId(Maps.transformValues(load.rows().batches(), BatchCodec::encode))
+        .putAllBatchesByPartitionId(load.rows().encodeBatches())
         .setLabel(load.label())
         .setNewKeyTime(Objects.toString(load.newKeyTime(), ""))
         .setTimeoutMillis(context.getRemainingTime(load.deadlineNanos()).toMillis())

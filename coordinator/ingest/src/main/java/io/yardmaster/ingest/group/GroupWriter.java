@@ -3,13 +3,13 @@ package io.yardmaster.ingest.group;
 import com.google.common.collect.Lists;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadTransaction;
+import io.yardmaster.ingest.transaction.PagedBatch;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.TransactionContext;
@@ -124,7 +124,7 @@ final class GroupWriter {
         writtenLoads.stream().mapToLong(load -> load.rows().getRowCount()).sum(),
         chunks.stream()
             .flatMap(chunk -> chunk.sourceBatches().values().stream())
-            .mapToLong(Batch::getRowCount)
+            .mapToLong(PagedBatch::getRowCount)
             .sum(),
         omittedRowCount);
     List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();

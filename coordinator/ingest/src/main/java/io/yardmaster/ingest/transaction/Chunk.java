@@ -3,9 +3,6 @@ package io.yardmaster.ingest.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.cluster.WrittenChunk;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DeletePredicate;
@@ -79,7 +76,7 @@ public sealed interface Chunk {
 
   /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
   record Rows(
-      Map<Long, Batch> sourceBatches,
+      Map<Long, PagedBatch> sourceBatches,
       Map<Long, @Nullable ColumnBatch[]> batches,
       WriteEffects effects)
       implements Chunk {
@@ -92,33 +89,22 @@ public sealed interface Chunk {
         WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
       List<Integer> keyIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
       Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
-      for (Map.Entry<Long, Batch> entry : rows.batches().entrySet()) {
-        Batch batch = entry.getValue();
-        int bucketCount =
-            PartitionGuard.getLivePartition(image, entry.getKey()).layout().getBucketCount();
-        @Nullable ColumnBatch[] encoded = new ColumnBatch[bucketCount];
-        if (keyIndexes.isEmpty()) {
-          encoded[Math.floorMod(sequenceNumber, bucketCount)] = encodeBatch(batch);
-        } else {
-          int[] buckets = BucketHash.getBuckets(batch.selectColumns(keyIndexes), bucketCount);
-          int[][] rowsByBucket = BucketHash.groupRows(buckets, bucketCount);
-          for (int bucket = 0; bucket < bucketCount; bucket++) {
-            int[] bucketRows = rowsByBucket[bucket];
-            if (bucketRows.length > 0) {
-              encoded[bucket] = encodeBatch(batch.retainRows(bucketRows, bucketRows.length));
-            }
-          }
-        }
-        batches.put(entry.getKey(), encoded);
-      }
-      return new Rows(rows.batches(), batches, WriteEffects.ofRows(schema, rows, image));
-    }
-
-    /** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */
-    private static ColumnBatch encodeBatch(Batch batch) {
-      ColumnBatch encoded = BatchCodec.encode(batch);
-      int _ = encoded.getSerializedSize();
-      return encoded;
+      rows.partitions()
+          .forEach(
+              (partitionId, pages) -> {
+                int bucketCount =
+                    PartitionGuard.getLivePartition(image, partitionId).layout().getBucketCount();
+                @Nullable ColumnBatch[] encoded;
+                if (keyIndexes.isEmpty()) {
+                  encoded = new ColumnBatch[bucketCount];
+                  encoded[Math.floorMod(sequenceNumber, bucketCount)] =
+                      BucketEncoder.encodeBatch(pages);
+                } else {
+                  encoded = BucketEncoder.encodeBuckets(pages, keyIndexes, bucketCount);
+                }
+                batches.put(partitionId, encoded);
+              });
+      return new Rows(rows.partitions(), batches, WriteEffects.ofRows(schema, rows, image));
     }
 
     @Override
@@ -130,10 +116,16 @@ public sealed interface Chunk {
     public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
       List<WrittenChunk> chunks = new ArrayList<>(sourceBatches.size());
       sourceBatches.forEach(
-          (id, batch) ->
+          (id, pages) ->
               chunks.add(
                   new WrittenChunk.Rows(
-                      txnId, id, chunkIndex, schema.columns(), schema.partial(), batch)));
+                      txnId,
+                      id,
+                      chunkIndex,
+                      schema.columns(),
+                      schema.partial(),
+                      pages.listBatches(),
+                      pages.getByteCount())));
       return chunks;
     }
 

@@ -3,7 +3,6 @@ package io.yardmaster.ingest.transaction;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.JournaledRows;
@@ -20,7 +19,7 @@ public final class JournaledRowsCodec {
     return JournaledRows.newBuilder()
         .addAllColumns(load.schema().columns())
         .setPartial(load.schema().partial())
-        .putAllBatchesByPartitionId(Maps.transformValues(load.rows().batches(), BatchCodec::encode))
+        .putAllBatchesByPartitionId(load.rows().encodeBatches())
         .build()
         .toByteString();
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
@@ -7,30 +8,33 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * Validated rows. Immutable.
  *
- * @param batches by partition id, each in load order
- * @param byteCount the memory that the batches retain
+ * @param partitions by partition id
+ * @param byteCount the memory that the rows retain
  */
-public record PartitionedRows(SortedMap<Long, Batch> batches, long byteCount) {
+public record PartitionedRows(SortedMap<Long, PagedBatch> partitions, long byteCount) {
   public static PartitionedRows decode(WriteSchema schema, Map<Long, ColumnBatch> batches) {
     RowBuffer buffer = new RowBuffer(schema);
     batches.forEach(
         (partitionId, batch) ->
-            buffer.appendRows(partitionId, BatchCodec.decode(batch, schema.getTypes())));
+            BatchCodec.decodeInChunks(batch, schema.getTypes())
+                .forEachRemaining(rows -> buffer.appendRows(partitionId, rows)));
     return buffer.takeRows();
   }
 
-  /** Returns the rows of all {@code parts}, in their order. */
+  /** Returns the rows of all {@code parts}, in their order, without copying them. */
   public static PartitionedRows concatenate(WriteSchema schema, List<PartitionedRows> parts) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
     RowBuffer buffer = new RowBuffer(schema);
-    parts.forEach(part -> part.batches().forEach(buffer::appendRows));
+    parts.forEach(part -> part.forEachPage(buffer::appendPage));
     return buffer.takeRows();
   }
 
@@ -56,22 +60,48 @@ public record PartitionedRows(SortedMap<Long, Batch> batches, long byteCount) {
     }
     List<PartitionedRows> parts = new ArrayList<>();
     RowBuffer buffer = new RowBuffer(schema);
-    batches.forEach(
-        (partitionId, batch) ->
-            forEachSlice(
-                batch,
-                maxBytes / 8,
-                slice -> {
-                  if (buffer.getByteCount() >= maxBytes) {
-                    parts.add(buffer.takeRows());
-                  }
-                  buffer.appendRows(partitionId, slice);
-                }));
+    Runnable finishFullPart =
+        () -> {
+          if (buffer.getByteCount() >= maxBytes) {
+            parts.add(buffer.takeRows());
+          }
+        };
+    long maxSliceBytes = maxBytes / 8;
+    forEachPage(
+        (partitionId, page) -> {
+          if (page.byteCount() <= maxSliceBytes) {
+            finishFullPart.run();
+            buffer.appendPage(partitionId, page);
+            return;
+          }
+          forEachSlice(
+              page.rows(),
+              maxSliceBytes,
+              slice -> {
+                finishFullPart.run();
+                buffer.appendRows(partitionId, slice);
+              });
+        });
     parts.add(buffer.takeRows());
     return parts;
   }
 
+  /** Returns the rows by partition id. A column is concatenated when it is first read. */
+  public SortedMap<Long, Batch> batches() {
+    return Maps.transformValues(partitions, PagedBatch::toBatch);
+  }
+
+  /** Returns the argument of {@link #decode}. */
+  public Map<Long, ColumnBatch> encodeBatches() {
+    return new TreeMap<>(Maps.transformValues(partitions, BucketEncoder::encodeBatch));
+  }
+
   public long getRowCount() {
-    return batches.values().stream().mapToLong(Batch::getRowCount).sum();
+    return partitions.values().stream().mapToLong(PagedBatch::getRowCount).sum();
+  }
+
+  private void forEachPage(BiConsumer<Long, PagedBatch.Page> consumer) {
+    partitions.forEach(
+        (partitionId, rows) -> rows.getPages().forEach(page -> consumer.accept(partitionId, page)));
   }
 }

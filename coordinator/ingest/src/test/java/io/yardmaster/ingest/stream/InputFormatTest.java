@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -181,7 +182,7 @@ class InputFormatTest {
   @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
   void refusesWideEncodingWithoutByteOrderMark(String charset) {
     for (String body : List.of("1,a\n2,b", "Москва,Тверь")) {
-      assertThatThrownBy(() -> readRows(COMMAS, body.getBytes(charset)), body)
+      assertThatThrownBy(() -> readRows(COMMAS, body.getBytes(Charset.forName(charset))), body)
           .hasMessageContaining("UTF-16");
     }
   }

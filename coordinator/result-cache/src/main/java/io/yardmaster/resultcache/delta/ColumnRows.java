@@ -1,6 +1,8 @@
 package io.yardmaster.resultcache.delta;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.cluster.LazyBatches;
+import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -13,10 +15,30 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Rows together with the definitions of their columns. Threads may share it. */
-record ColumnRows(List<Column> columns, Batch batch) {
+/**
+ * Rows together with the definitions of their columns. Threads may share it.
+ *
+ * @param batchBytes the memory of {@code batch}, so that accounting reads no lazy column
+ */
+record ColumnRows(List<Column> columns, Batch batch, long batchBytes) {
   /** The objects around the arrays of one column. */
   private static final long COLUMN_OVERHEAD_BYTES = 160;
+
+  ColumnRows(List<Column> columns, Batch batch) {
+    this(columns, batch, batch.getRetainedBytes());
+  }
+
+  /** Returns the rows of {@code chunks}, which have the same columns, and copies none so far. */
+  static ColumnRows ofChunks(List<WrittenChunk.Rows> chunks) {
+    return new ColumnRows(
+        chunks.getFirst().columns(),
+        LazyBatches.concatenate(chunks.stream().flatMap(chunk -> chunk.pages().stream()).toList()),
+        chunks.stream().mapToLong(WrittenChunk.Rows::retainedBytes).sum());
+  }
+
+  static long estimateBytes(long batchBytes, List<Column> columns) {
+    return batchBytes + COLUMN_OVERHEAD_BYTES * columns.size();
+  }
 
   static List<DataType> getTypes(List<Column> columns) {
     return columns.stream().map(Column::getType).toList();
@@ -66,7 +88,7 @@ record ColumnRows(List<Column> columns, Batch batch) {
   }
 
   long getRetainedBytes() {
-    return batch.getRetainedBytes() + COLUMN_OVERHEAD_BYTES * columns.size();
+    return estimateBytes(batchBytes, columns);
   }
 
   private Vector getVector(Column column) {

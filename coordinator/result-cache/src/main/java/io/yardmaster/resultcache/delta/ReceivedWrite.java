@@ -1,7 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
 import io.yardmaster.cluster.WrittenChunk;
-import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.replay.VersionChange;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +16,7 @@ record ReceivedWrite(List<WrittenChunk> chunks, long retainedBytes) {
 
   static long getRetainedBytes(WrittenChunk chunk) {
     return switch (chunk) {
-      case WrittenChunk.Rows rows ->
-          new ColumnRows(rows.columns(), rows.batch()).getRetainedBytes();
+      case WrittenChunk.Rows rows -> ColumnRows.estimateBytes(rows.retainedBytes(), rows.columns());
       case WrittenChunk.Deletion deletion ->
           (long) PARSED_SIZE_FACTOR * deletion.predicate().getSerializedSize();
     };
@@ -47,11 +45,10 @@ record ReceivedWrite(List<WrittenChunk> chunks, long retainedBytes) {
       case WrittenChunk.Deletion deletion ->
           new VisibleWrite.Deletion(change, deletion.predicate());
       case WrittenChunk.Rows first -> {
-        List<Batch> batches =
-            chunks.stream().map(chunk -> ((WrittenChunk.Rows) chunk).batch()).toList();
-        yield batches.stream().mapToLong(Batch::getRowCount).sum() == change.rowCount()
-            ? new VisibleWrite.Rows(
-                change, ColumnRows.concatenate(first.columns(), batches), first.partial())
+        ColumnRows rows =
+            ColumnRows.ofChunks(chunks.stream().map(WrittenChunk.Rows.class::cast).toList());
+        yield rows.batch().getRowCount() == change.rowCount()
+            ? new VisibleWrite.Rows(change, rows, first.partial())
             : null;
       }
     };
