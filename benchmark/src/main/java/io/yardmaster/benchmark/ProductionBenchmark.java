@@ -65,6 +65,7 @@ final class ProductionBenchmark implements AutoCloseable {
   private static final int MIN_STREAM_CONNECTION_COUNT = 6;
   private static final int TABLE_CREATION_CONCURRENCY = 4;
   private static final double MAX_UNDECIDED_SHARE = 0.001;
+  private static final int MAX_PRINTED_UNDECIDED_COUNT = 10;
 
   private final ProductionOptions options;
   private final Deployment deployment;
@@ -107,6 +108,9 @@ final class ProductionBenchmark implements AutoCloseable {
     report.putSection("scenario", options.scenario.toString());
     report.putSection("scale", options.getScale());
     report.putSection("seed", options.seed);
+    report.putSection("database", options.database);
+    report.putSection("drivers", options.driverCount);
+    report.putSection("driver_index", options.driverIndex);
     report.putSection("coordinators", deployment.coordinators().size());
     report.putSection("nodes", nodes.size());
     report.putSection("node_delay_ms", options.nodeDelayMillis);
@@ -384,6 +388,17 @@ final class ProductionBenchmark implements AutoCloseable {
     Progress.print("Checking the answers");
     CheckResult check = DatasetHistory.checkAnswers(histories.values());
     Progress.printViolations(check);
+    histories.values().stream()
+        .flatMap(history -> history.listUndecidedAnswers().stream())
+        .limit(MAX_PRINTED_UNDECIDED_COUNT)
+        .forEach(
+            answer ->
+                Progress.print(
+                    "Undecided: %s from %.3f to %.3f s"
+                        .formatted(
+                            answer.query().template().name(),
+                            answer.startNanos() / 1e9,
+                            answer.endNanos() / 1e9)));
     Progress.print(
         "%d answers verified, %d undecided, %d violations"
             .formatted(check.verifiedCount(), check.undecidedCount(), check.violations().size()));

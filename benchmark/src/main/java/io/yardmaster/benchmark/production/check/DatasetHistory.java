@@ -3,6 +3,7 @@ package io.yardmaster.benchmark.production.check;
 import io.yardmaster.benchmark.driver.LoadOutcome;
 import io.yardmaster.benchmark.production.data.Dataset;
 import io.yardmaster.benchmark.production.data.PlannedLoad;
+import io.yardmaster.benchmark.production.query.QueryTemplate;
 import io.yardmaster.testing.history.CheckResult;
 import io.yardmaster.testing.history.Violation;
 import java.util.ArrayList;
@@ -52,25 +53,65 @@ public final class DatasetHistory {
     answers.add(answer);
   }
 
-  /** Checks all recorded answers, on all cores. No load or query may be open. */
+  /**
+   * Checks all recorded answers, on all cores. No load or query may be open. Undecided answers are
+   * tried again with what the verified ones have shown about the order of the loads.
+   */
   public static CheckResult checkAnswers(Collection<DatasetHistory> histories) {
+    CheckResult result = CheckResult.EMPTY;
+    CheckResult pass;
+    do {
+      pass = checkUndecidedAnswers(histories);
+      result = result.plus(new CheckResult(pass.verifiedCount(), 0, pass.violations()));
+      histories.forEach(DatasetHistory::narrowOutcomes);
+    } while (pass.undecidedCount() > 0 && pass.verifiedCount() > 0);
+    List<Violation> loadViolations =
+        histories.stream().flatMap(history -> history.findLoadViolations().stream()).toList();
+    return result.plus(new CheckResult(0, pass.undecidedCount(), loadViolations));
+  }
+
+  /** Returns the answers that the last check has left undecided. */
+  public List<RecordedAnswer> listUndecidedAnswers() {
+    return List.copyOf(answers);
+  }
+
+  private static CheckResult checkUndecidedAnswers(Collection<DatasetHistory> histories) {
     List<CompletableFuture<CheckResult>> checks = new ArrayList<>();
     for (DatasetHistory history : histories) {
-      history.answers.stream()
-          .collect(Collectors.groupingBy(answer -> answer.query().template()))
-          .forEach(
-              (template, answers) ->
-                  checks.add(
-                      CompletableFuture.supplyAsync(
-                          () -> new TemplateChecker(history, template, answers).checkAnswers())));
+      Map<QueryTemplate, List<RecordedAnswer>> answersByTemplate =
+          history.answers.stream()
+              .collect(Collectors.groupingBy(answer -> answer.query().template()));
+      history.answers.clear();
+      answersByTemplate.forEach(
+          (template, answers) ->
+              checks.add(
+                  CompletableFuture.supplyAsync(
+                      () -> new TemplateChecker(history, template, answers).checkAnswers())));
     }
-    CheckResult result =
-        checks.stream().map(CompletableFuture::join).reduce(CheckResult.EMPTY, CheckResult::plus);
-    return result.plus(
-        new CheckResult(
-            0,
-            0,
-            histories.stream().flatMap(history -> history.findLoadViolations().stream()).toList()));
+    return checks.stream()
+        .map(CompletableFuture::join)
+        .reduce(CheckResult.EMPTY, CheckResult::plus);
+  }
+
+  /**
+   * A load became visible after the start of each query that missed it, and before the end of each
+   * that saw it.
+   */
+  private void narrowOutcomes() {
+    for (PlannedLoad load : dataset.getKeys().listLoads()) {
+      outcomesByRevision.computeIfPresent(
+          load.revision(),
+          (_, outcome) ->
+              new LoadOutcome(
+                  Math.max(
+                      outcome.sentNanos(),
+                      lastMissedNanos.getOrDefault(load.getLabel(), Long.MIN_VALUE)),
+                  Math.min(
+                      outcome.visibleNanos(),
+                      firstSeenNanos.getOrDefault(load.getLabel(), Long.MAX_VALUE)),
+                  outcome.transactionIds(),
+                  outcome.microsByPhase()));
+    }
   }
 
   void recordMatch(RecordedAnswer answer, SnapshotMatcher.Match match) {

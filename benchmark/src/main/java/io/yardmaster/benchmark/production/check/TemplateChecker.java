@@ -223,6 +223,7 @@ final class TemplateChecker {
       violations.add(describeViolation(answer, matchers.getFirst(), candidates));
     } else {
       undecidedCount++;
+      history.recordAnswer(answer);
     }
   }
 
