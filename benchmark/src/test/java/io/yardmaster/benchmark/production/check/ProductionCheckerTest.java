@@ -12,6 +12,7 @@ import io.yardmaster.benchmark.production.data.Domains;
 import io.yardmaster.benchmark.production.data.FactTable;
 import io.yardmaster.benchmark.production.data.LoadFormat;
 import io.yardmaster.benchmark.production.data.PlannedLoad;
+import io.yardmaster.benchmark.production.data.ShipmentIds;
 import io.yardmaster.benchmark.production.data.TableKind;
 import io.yardmaster.benchmark.production.query.QueryInstance;
 import io.yardmaster.benchmark.production.query.QueryTemplate;
@@ -228,6 +229,29 @@ class ProductionCheckerTest {
     assertThat(checkAnswers()).isEqualTo(new CheckResult(1, 0, List.of()));
   }
 
+  @Test
+  void decidesAnswerByOrderInWhichOtherQueriesSawItsLoads() throws SQLException, IOException {
+    assumeTrue(table.kind() == TableKind.EVENTS, "The search does not depend on the key model");
+    List<PlannedLoad> loads = Stream.generate(this::planLoad).limit(40).toList();
+    long sentNanos = ++clock;
+    storeRows(loads.getFirst());
+    storeRows(loads.getLast());
+    runQuery(HUB_TOTALS);
+    loads.forEach(load -> recordOutcome(load, sentNanos));
+    CheckResult withoutLookUp = checkAnswers();
+    // This look-up overlaps one load that affects it, so it is decided.
+    long endNanos = history.listUndecidedAnswers().getFirst().endNanos();
+    PlannedLoad.KeySet keys = loads.getLast().keySets().getFirst();
+    long shipmentId = ShipmentIds.getShipmentId(keys.age(), keys.rangeStart());
+    clock = endNanos;
+    runQuery(
+        new QueryInstance(TableQueries.LOOK_UP, dataset, List.of(shipmentId), 0, keys.age(), 1),
+        UnaryOperator.identity());
+
+    assertThat(withoutLookUp).isEqualTo(new CheckResult(0, 1, List.of()));
+    assertThat(checkAnswers()).isEqualTo(new CheckResult(2, 0, List.of()));
+  }
+
   private CheckResult checkAnswers() {
     return DatasetHistory.checkAnswers(List.of(history));
   }
@@ -264,11 +288,14 @@ class ProductionCheckerTest {
   }
 
   private void storeRows(PlannedLoad load, int rowCount) throws SQLException, IOException {
-    LoadFormat format = LoadFormat.values()[random.nextInt(LoadFormat.values().length)];
+    LoadFormat format =
+        List.of(LoadFormat.values()).get(random.nextInt(LoadFormat.values().length));
     ByteBuffer body =
         BodyEncoder.compressBody(
             new BodyEncoder(dataset, table, load.isPartial(), format).encodeBody(load));
-    Path file = Files.write(directory.resolve("body.gz"), body.array());
+    byte[] bytes = new byte[body.remaining()];
+    body.get(bytes);
+    Path file = Files.write(directory.resolve("body.gz"), bytes);
     List<String> names = table.listColumnNames(load.isPartial());
     String columns = String.join(", ", names);
     String copyOptions =
@@ -307,12 +334,15 @@ class ProductionCheckerTest {
   }
 
   private void runQuery(QueryTemplate template, UnaryOperator<String> rewrite) throws SQLException {
-    QueryInstance query = QueryInstance.drawQuery(template, dataset, 0, false, random);
+    runQuery(QueryInstance.drawQuery(template, dataset, 0, false, random), rewrite);
+  }
+
+  private void runQuery(QueryInstance query, UnaryOperator<String> rewrite) throws SQLException {
     try (Statement statement = database.createStatement();
         ResultSet result = statement.executeQuery(rewrite.apply(query.formatSql()))) {
       history.recordAnswer(
           new RecordedAnswer(
-              query, ++clock, ++clock, template.readAnswer(result, domains.getClock())));
+              query, ++clock, ++clock, query.template().readAnswer(result, domains.getClock())));
     }
   }
 
