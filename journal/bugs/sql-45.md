@@ -5,4 +5,6 @@
 - **Cause.** The conversion parsed the text `20240105.000000000`, which is no date.
 - **Fix.** A fraction of zeros is removed first, so a whole DECIMAL converts like an integer.
 - **Cost.** This conversion evaluates a regular expression for each row.
-- **Test.** `expressions.txt`.
+- **Related.** `'2024-01-05 10:00:00,123'`, and a text with several spaces before the time, also became NULL. The engine has never parsed them,
+  so they now fail with "Unsupported date format", like the other such forms.
+- **Test.** `expressions.txt`, `conversions.test`.

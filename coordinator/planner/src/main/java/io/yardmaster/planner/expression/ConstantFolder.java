@@ -74,6 +74,8 @@ public final class ConstantFolder {
           TemporalCasts.castOrFail(call.arguments().getFirst(), call.type(), timeZone.get());
       case TemporalCasts.FUNCTION ->
           TemporalCasts.castValue(call.arguments().getFirst(), call.type(), timeZone.get());
+      case TemporalCasts.UTC_FUNCTION ->
+          TemporalCasts.castValue(call.arguments().getFirst(), call.type(), ZoneId.of("UTC"));
       case HexLiterals.FUNCTION -> HexLiterals.toText(call);
       // Only the dates count, so NOW() then gives the same plan for a whole day.
       case "datediff" ->

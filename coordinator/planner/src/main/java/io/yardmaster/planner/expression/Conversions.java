@@ -53,10 +53,7 @@ public final class Conversions {
       return convertValue(callDefinition("strip zero fraction", convertToString(value)), target);
     }
     if (Types.isTemporal(target) && !Types.isTemporal(source)) {
-      return callDefinition(
-          "check date format",
-          TemporalCasts.createPlaceholder(value, target),
-          convertToString(value));
+      return TemporalCasts.createCast(TemporalCasts.FUNCTION, value, target);
     }
     if (HexLiterals.isHexLiteral(value)) {
       return HexLiterals.toNumber(value).castTo(target);
@@ -108,7 +105,7 @@ public final class Conversions {
         SqlTypes.eraseType(SqlTypes.LARGEINT));
   }
 
-  private static Expr convertToString(Expr value) {
+  static Expr convertToString(Expr value) {
     int digitCount = SqlTypes.getFractionDigits(value.type());
     boolean isVariable = digitCount == SqlTypes.VARIABLE_FRACTION_DIGITS;
     Expr digits = createConstant((long) digitCount);
@@ -124,7 +121,7 @@ public final class Conversions {
   }
 
   /** The definitions of conversions neither read the session nor evaluate an argument. */
-  private static Expr callDefinition(String name, Expr... arguments) {
+  static Expr callDefinition(String name, Expr... arguments) {
     return new FunctionResolver(Slots.createEmpty()).resolveCall(name, arguments);
   }
 }

@@ -23,11 +23,20 @@ final class TemporalCasts {
   /** {@link ConstantFolder} replaces it. */
   static final String FUNCTION = "$temporal_cast";
 
+  /** Like {@link #FUNCTION}, but converts a time with an offset to UTC. */
+  static final String UTC_FUNCTION = "$utc_temporal_cast";
+
   private TemporalCasts() {}
 
-  /** It has {@code value} as often as its replacement does, so that the size limits apply. */
-  static Expr createPlaceholder(Expr value, DataType type) {
-    return new Expr.Call(FUNCTION, type, List.of(value, value, value));
+  /**
+   * Returns the placeholder {@code function} inside the check for unsupported formats. It has
+   * {@code value} as often as its replacement does, so that the size limits apply.
+   */
+  static Expr createCast(String function, Expr value, DataType type) {
+    return Conversions.callDefinition(
+        "check date format",
+        new Expr.Call(function, type, List.of(value, value, value)),
+        Conversions.convertToString(value));
   }
 
   /** Returns an engine expression, which is a constant if {@code value} is one. */

@@ -7,6 +7,7 @@ import static io.yardmaster.planner.expression.SqlTypes.MAX_FRACTION_DIGITS;
 import static io.yardmaster.planner.expression.SqlTypes.declareFractionDigits;
 
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.TimeZones;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -80,12 +81,12 @@ final class TemporalFunctionResolver {
       case "timestampdiff" -> resolveWithUnit(name, checkArgumentCount(name, arguments, 3, 3), 0);
       case "date_trunc" -> resolveTruncation(checkArgumentCount(name, arguments, 2, 2));
       case "convert_tz" -> {
-        Expr moment =
-            Coercions.coerceToTemporal(checkArgumentCount(name, arguments, 3, 3).getFirst());
+        Expr value = checkArgumentCount(name, arguments, 3, 3).getFirst();
+        ZonedTime source = resolveZonedTime(value, resolveZone(arguments.get(1)));
         yield functions.resolveCall(
             "convert between zones",
-            moment,
-            resolveZone(arguments.get(1)),
+            source.localTime(),
+            source.zone(),
             resolveZone(arguments.getLast()));
       }
       case "convert_tz or fail" ->
@@ -225,6 +226,23 @@ final class TemporalFunctionResolver {
     return ZoneArguments.resolveZone(name, slots, functions);
   }
 
+  /** A text's own offset takes precedence over {@code zone}. */
+  private ZonedTime resolveZonedTime(Expr value, Expr zone) {
+    if (!Types.isString(value.type()) || value.type().equals(Coercions.UNKNOWN)) {
+      return new ZonedTime(Coercions.coerceToTemporal(value), zone);
+    }
+    Expr text =
+        value.type().equals(SqlTypes.JSON) ? functions.resolveCall("json_unquote", value) : value;
+    Expr pattern = createConstant(TimeZones.TIME_WITH_OFFSET.pattern());
+    return new ZonedTime(
+        TemporalCasts.createCast(
+            TemporalCasts.UTC_FUNCTION, text, Slots.getShape(value).temporalType()),
+        functions.resolveCall(
+            "select source zone", Expressions.createCall("regexp_like", text, pattern), zone));
+  }
+
+  private record ZonedTime(Expr localTime, Expr zone) {}
+
   /** Gives {@code call} the digits of its first argument, but at least {@code minDigitCount}. */
   private static Expr inheritFractionDigits(Expr.Call call, int minDigitCount) {
     return declareFractionDigits(
@@ -277,12 +295,13 @@ final class TemporalFunctionResolver {
 
   /** The result is a DECIMAL if the time may have a fraction. */
   private Expr resolveUnixTime(List<Expr> arguments) {
-    Expr moment = Coercions.coerceToTemporal(arguments.getFirst());
     Expr zone =
         arguments.size() == 1
             ? functions.resolveCall("session_time_zone")
             : resolveZone(arguments.getLast());
-    Expr seconds = OverloadResolver.resolveCall("unix_timestamp", List.of(moment, zone));
+    ZonedTime source = resolveZonedTime(arguments.getFirst(), zone);
+    Expr moment = source.localTime();
+    Expr seconds = OverloadResolver.resolveCall("unix_timestamp", List.of(moment, source.zone()));
     int digitCount = Math.min(getFractionDigits(moment), MAX_FRACTION_DIGITS);
     if (digitCount == 0) {
       return seconds;

@@ -60,28 +60,16 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "WRITES-26: inside a larger expression, a quotient of integers is a DOUBLE",
+      value = "WRITES-26: inside a function, a quotient of integers is a DOUBLE",
       withExceptions = KnownIssueError.class)
-  void storesNestedIntegerQuotientExactly() {
-    database.executeSql(
-        "CREATE TABLE ticks (ns BIGINT, us BIGINT) UNIQUE KEY (ns) DISTRIBUTED BY HASH (ns) BUCKETS 1");
-    database.executeSql("INSERT INTO ticks VALUES (1799500000123456499, 0)");
-    database.executeSql("UPDATE ticks SET us = ns / 1000 + 1 WHERE ns > 0");
-    List<String> rows = database.executeSql("SELECT us FROM ticks");
-
-    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1799500000123457"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-36: unix_timestamp converts a time with an offset to the session's zone first",
-      withExceptions = KnownIssueError.class)
-  void computesUnixTimeFromOffset() {
+  void storesRoundedIntegerQuotientExactly() {
     List<String> rows =
         database.executeSql(
-            "SELECT /*+ SET_VAR(time_zone = 'Europe/Dublin') */ unix_timestamp('2024-10-27T01:30:00Z')");
+            "CREATE TABLE ticks (k BIGINT)" + IssueDatabase.ONE_BUCKET,
+            "INSERT INTO ticks VALUES (round(1799500000123456499 / 1000) + 2)",
+            "SELECT k FROM ticks");
 
-    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1729992600"));
+    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1799500000123458"));
   }
 
   @Test

@@ -1,0 +1,116 @@
+package io.yardmaster.planner.expression;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** DOUBLE arithmetic on exact numbers as one exact division: a / b + n is (a + n * b) / b. */
+record Fraction(Term dividend, Term divisor) {
+  /** A sum repeats each divisor, so the size of the result can grow exponentially with this. */
+  private static final int MAX_OPERATOR_COUNT = 16;
+
+  private static final Term ONE = Term.of(Expressions.createConstant(1L));
+
+  /** A DECIMAL expression whose magnitude is at most {@code bound}, and which may not fit its type. */
+  record Term(Expr value, BigDecimal bound, int scale) {
+    static Term of(Expr exact) {
+      DataType type = Coercions.toDecimal(exact.type());
+      BigDecimal bound =
+          switch (exact) {
+            case Expr.Constant(_, Long number) -> BigDecimal.valueOf(number).abs();
+            case Expr.Constant(_, BigDecimal number) -> number.abs();
+            default ->
+                exact.type().equals(Types.BIGINT)
+                    ? BigDecimal.valueOf(Long.MIN_VALUE).abs()
+                    : BigDecimal.TEN.pow(type.getPrecision()).subtract(BigDecimal.ONE).movePointLeft(type.getScale());
+          };
+      // With a bound of at least 1, a product fits only if its factors do.
+      return new Term(exact.castTo(type), bound.max(BigDecimal.ONE), type.getScale());
+    }
+
+    Term multiplyBy(Term other) {
+      if (equals(ONE) || other.equals(ONE)) {
+        return equals(ONE) ? other : this;
+      }
+      return combineWith("multiply", other, bound.multiply(other.bound), scale + other.scale);
+    }
+
+    /** {@code function} is "add" or "subtract". */
+    Term addOrSubtract(String function, Term other) {
+      return combineWith(function, other, bound.add(other.bound), Math.max(scale, other.scale));
+    }
+
+    /** Makes zero NULL, for a divisor that becomes a factor of a dividend. */
+    Term excludeZero() {
+      Expr zero = Expressions.createConstant(0L).castTo(value.type());
+      return equals(ONE) ? this : new Term(Expressions.createCall("nullif", value, zero), bound, scale);
+    }
+
+    boolean fitsDecimal() {
+      return bound.movePointRight(scale).compareTo(BigDecimal.TEN.pow(Types.MAX_DECIMAL_PRECISION)) < 0;
+    }
+
+    private Term combineWith(String function, Term other, BigDecimal newBound, int newScale) {
+      DataType type = createType(Math.min(newScale, Types.MAX_DECIMAL_PRECISION));
+      return new Term(new Expr.Call(function, type, List.of(value, other.value)), newBound, newScale);
+    }
+  }
+
+  /** Returns null unless {@code value} has a division, and no row can overflow its exact form. */
+  static @Nullable Fraction tryConvert(Expr value) {
+    List<String> operators = new ArrayList<>();
+    Fraction fraction = convertPart(value, operators);
+    return operators.contains("divide") ? fraction : null;
+  }
+
+  Expr divideToScale(int scale) {
+    return new Expr.Call("divide", createType(scale), List.of(dividend.value, divisor.value));
+  }
+
+  /** Adds the name of each operator that it converts to {@code operators}. */
+  private static @Nullable Fraction convertPart(Expr part, List<String> operators) {
+    if (!(part instanceof Expr.Call(String function, DataType type, List<Expr> arguments))
+        || !type.equals(Types.DOUBLE)) {
+      return null;
+    }
+    if (function.equals("cast")) {
+      Expr operand = arguments.getFirst();
+      return Coercions.isExact(operand.type()) ? new Fraction(Term.of(operand), ONE) : null;
+    }
+    if (!List.of("add", "subtract", "multiply", "divide", "negate").contains(function)
+        || operators.size() == MAX_OPERATOR_COUNT) {
+      return null;
+    }
+    operators.add(function);
+    Fraction left =
+        function.equals("negate")
+            ? new Fraction(Term.of(Expressions.createConstant(-1L)), ONE)
+            : convertPart(arguments.getFirst(), operators);
+    Fraction right = convertPart(arguments.getLast(), operators);
+    if (left == null || right == null) {
+      return null;
+    }
+    Fraction result = left.applyOperator(function, right);
+    return result.dividend.fitsDecimal() && result.divisor.fitsDecimal() ? result : null;
+  }
+
+  private Fraction applyOperator(String function, Fraction other) {
+    return switch (function) {
+      case "add", "subtract" ->
+          new Fraction(
+              dividend.multiplyBy(other.divisor).addOrSubtract(function, other.dividend.multiplyBy(divisor)),
+              divisor.multiplyBy(other.divisor));
+      case "divide" ->
+          new Fraction(dividend.multiplyBy(other.divisor.excludeZero()), divisor.multiplyBy(other.dividend));
+      default -> new Fraction(dividend.multiplyBy(other.dividend), divisor.multiplyBy(other.divisor));
+    };
+  }
+
+  private static DataType createType(int scale) {
+    return Types.createDecimal(Types.MAX_DECIMAL_PRECISION, scale);
+  }
+}
