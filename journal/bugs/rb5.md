@@ -15,8 +15,8 @@ A first attempt passed the digits only to arithmetic and sums, which made them d
 Two other designs were rejected. A wider result type changes every average that a client shows. Exact comparisons and group keys make
 `1.0 / 3 * 3 = 1` false, let DISTINCT return rows that look equal, and keep a client from finding a row by the value that it read.
 
-**Cost.** The type still decides what is returned, sorted and grouped, and what equals a number without more digits: a quotient that is
-shown as 0.00000 equals 0. A query that uses both forms of a quotient computes
+**Cost.** The type still decides what is returned, sorted and grouped, and what equals a number of the same scale: a quotient that is
+shown as 0.00000 equals 0.00000. A query that uses both forms of a quotient computes
 both. `SUM(DISTINCT)` and `AVG(DISTINCT)` tell quotients apart by their guard digits. The variance of a quotient is computed on the coordinator.
 The record's other points are differences that docs/sql.md lists.
 
@@ -28,7 +28,14 @@ column is two sums: for a million rows, a tester measured 0.59 s of node CPU tim
 The cost is quadratic in the operators of one expression: 30 terms over 10,000 rows took 4.2 s instead of 0.2 s.
 Dropping the guard digits of wide types instead would have undone the fix for every `sum(a) / sum(b)`.
 
-**Remains.** Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668. MariaDB 10.11 rounds each
+**A third fix.** `1.0 / 250000 > 0` was false. A number with fewer digits than the quotient shows is no value that a client read from it, so
+that comparison now reads 16 fraction digits of a single division, and 9 of anything else. Ordering by all guard digits was rejected: it makes
+`1.0 / 3 * 3 < 1` true. With 9 digits, `avg(x) * count(*) = sum(x)` holds for up to ten million rows. An ordering against a DOUBLE constant reads all digits.
+A client that strips the trailing zeros of a rounded value that it read no longer finds the row with `=`.
+
+**Remains.** Two quotients are compared at the greater of their scales, as they are grouped and sorted, so `1.0 / 250000 > 1.0 / 500000` is false.
+
+Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668. MariaDB 10.11 rounds each
 operand to its own type, and answers 1 and 0. But for one row with `a = 2.0` it also answers 0 to `max(a / 3) = avg(a / 3)` and to
 `a / 500000 > 0.000001`, which are SQL-18 and this bug. No transitive comparison lets a quotient equal its average, and each equal the value that
 is shown, because 0.66667 would equal 0.666666667. So the rule stays.

@@ -30,6 +30,9 @@ public final class Quotients {
   private static final Set<String> OPERATORS =
       Set.of("add", "subtract", "multiply", "divide", "modulo");
 
+  /** Arithmetic multiplies the error of the last guard digit, and 1.0 / 3 * 3 must equal 1. */
+  private static final int COMPUTED_SCALE = 9;
+
   private Quotients() {}
 
   /** Returns {@code value} with its guard digits, if it has any. */
@@ -84,17 +87,20 @@ public final class Quotients {
   /**
    * Rounds each quotient among the {@code operands} of a comparison to their greatest scale. It
    * then equals both the value that a client reads and a more precise result, such as its own
-   * average. A floating-point constant does not count, because a client may send what it read as
-   * one.
+   * average. A number with fewer digits than the quotient shows, such as 0, was not read from it, and
+   * is compared with its guard digits. A client may send what it read as a floating-point constant,
+   * so only an ordering reads the guard digits for one.
    */
-  static List<Expr> roundForComparison(List<Expr> operands) {
+  static List<Expr> roundForComparison(List<Expr> operands, boolean isOrdering) {
     if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
       return operands;
     }
-    boolean hasFloatingPointColumn =
+    boolean comparesDoubles =
         operands.stream()
             .anyMatch(
-                value -> Types.isFloatingPoint(value.type()) && !Expressions.isConstant(value));
+                value ->
+                    Types.isFloatingPoint(value.type())
+                        && (isOrdering || !Expressions.isConstant(value)));
     int maxScale =
         operands.stream()
             .map(value -> NumericText.convertLiteral(value).type())
@@ -106,16 +112,47 @@ public final class Quotients {
     for (Expr value : operands) {
       if (!hasGuardDigits(value)) {
         result.add(value);
-      } else if (hasFloatingPointColumn) {
+      } else if (comparesDoubles) {
         result.add(convertToFloatingPoint(value, Types.DOUBLE));
       } else {
-        int scale = Math.min(maxScale, getUnrounded(value).type().getScale());
+        int scale = Math.min(Math.max(maxScale, findPreciseScale(value, operands)), getUnrounded(value).type().getScale());
         Expr rounded = scale > value.type().getScale() ? roundAndClamp(value, scale) : value;
         // The cast hides the guard digits, and its operand can still match a group key.
         result.add(new Expr.Call("cast", rounded.type(), List.of(rounded)));
       }
     }
     return result;
+  }
+
+  /** Returns 0 unless all other {@code operands} are exact, and coarser than {@code quotient}. */
+  private static int findPreciseScale(Expr quotient, List<Expr> operands) {
+    int scale =
+        getUnrounded(quotient) instanceof Expr.Call call
+                && call.function().equals("divide")
+                && call.arguments().stream().noneMatch(Quotients::containsDivision)
+            ? Coercions.WIDE_DECIMAL.getScale()
+            : COMPUTED_SCALE;
+    List<Expr> others = new ArrayList<>(operands);
+    others.remove(quotient);
+    for (Expr other : others) {
+      DataType type = NumericText.convertLiteral(other).type();
+      if (type.equals(Coercions.UNKNOWN)) {
+        continue;
+      }
+      if (!Coercions.isExact(type)
+          || hasGuardDigits(other)
+          || type.getScale() >= quotient.type().getScale()) {
+        return 0;
+      }
+      // The limit to which a large quotient is clamped must exceed the other operand.
+      scale = Math.min(scale, Types.MAX_DECIMAL_PRECISION - Coercions.getIntegerDigits(type));
+    }
+    return scale;
+  }
+
+  private static boolean containsDivision(Expr value) {
+    return GuardColumns.readsGuardColumn(value)
+        || Expressions.containsNode(value, node -> Expressions.isCallTo(node, "divide"));
   }
 
   /**
