@@ -7,7 +7,6 @@
 - **Cost.** A padded literal in a query is now a DECIMAL.
 - **Second fix.** `LongDecimals` rounds such an item of the select list of an INSERT to its DECIMAL column.
 - **Test.** `JdbcDriverTest.storesDecimalOfMoreThan38DigitsExactly`, and `quotients.test`, which replaces a test that was expected to fail.
-- **Remains.** The engine has no exact type for more than 38 significant digits, so inside an expression or an inner query they are a DOUBLE.
-  So is a literal of over 80 characters outside `VALUES`, and one with an exponent, as in MySQL. The nodes evaluate expressions, and their
-  protocol is frozen. Rounding the literal to 38 digits would leave a type in which its sums and products overflow.
-  `AnswerKnownIssuesTest.computesWithDecimalOfMoreThan38Digits` is expected to fail.
+- **Third fix.** The frozen engine has no exact type for more than 38 digits, and rounding the literal to 38 would leave a type in which its sums
+  overflow. So in an expression it is now an error that names the remedy. A `CAST` reads it as text, and beside a DOUBLE it is a DOUBLE.
+- **Remains.** It is still a DOUBLE in a view that an earlier release stored, with an exponent (as in MySQL), and from 1,000 characters.

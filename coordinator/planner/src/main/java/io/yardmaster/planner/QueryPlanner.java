@@ -154,6 +154,9 @@ public final class QueryPlanner {
       SqlText text, List<? extends @Nullable Object> parameters, PlanningContext context) {
     SqlText.Normalized normalized = text.normalize();
     StatementArguments arguments = StatementArguments.of(normalized, parameters);
+    if (arguments.hasLongDecimal(normalized)) {
+      return planQuery(parser.parseQuery(text), parameters, context);
+    }
     var key = new PlanCache.TextKey(context.getCurrentDatabase(), normalized.segments());
     QueryPlan plan = tryReuseTemplate(cache.findTemplate(key, arguments), arguments, context);
     if (plan != null) {

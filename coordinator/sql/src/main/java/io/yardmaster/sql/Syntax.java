@@ -22,7 +22,7 @@ public final class Syntax {
   private static final int ERROR_CONTEXT_LENGTH = 80;
 
   /** Longer numbers are read as DOUBLE, which also avoids BigDecimal's quadratic parsing. */
-  private static final int MAX_EXACT_NUMBER_LENGTH = 80;
+  private static final int MAX_EXACT_NUMBER_LENGTH = 1_000;
 
   private static final int MAX_DIGITS_WITHOUT_OVERFLOW = 18;
 

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import java.math.BigDecimal;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
 
@@ -108,7 +109,7 @@ final class ExpressionBinder {
           case SqlExpression.Call call -> bindCall(CallRewriter.rewriteCall(call));
           case SqlExpression.WindowCall call -> bindWindowCall(call);
           case SqlExpression.Cast cast ->
-              ExplicitCasts.resolveCast(bindPart(cast.operand()), cast, context.getFunctions());
+              ExplicitCasts.resolveCast(bindCastOperand(cast.operand()), cast, context.getFunctions());
           case SqlExpression.ScalarSubquery(Query query) ->
               createSubqueryBinder().bindScalar(query);
           case SqlExpression.Exists _, SqlExpression.AnyComparison _ ->
@@ -163,7 +164,28 @@ final class ExpressionBinder {
     return new SubqueryBinder(block, clause, this);
   }
 
+  /** As text, a number that no DECIMAL holds is rounded only once. */
+  private Expr bindCastOperand(SqlExpression operand) {
+    BigDecimal number = findLongDecimal(operand);
+    return number == null ? bindPart(operand) : Expressions.createConstant(number.toString());
+  }
+
+  private @Nullable BigDecimal findLongDecimal(SqlExpression expression) {
+    return context.getArguments().findLongDecimal(expression);
+  }
+
+  /** A view that an earlier release stored must stay readable, and gets a DOUBLE. */
+  private void refuseLongDecimal(@Nullable BigDecimal number) {
+    if (number != null && block.getScope().viewDepth() == 0) {
+      throw new YardmasterException(
+          ErrorCode.EVALUATION_ERROR,
+          "The number %.100s has more than %d digits, and would lose some; CAST it to DECIMAL(%<d,s) or DOUBLE"
+              .formatted(number, Types.MAX_DECIMAL_PRECISION));
+    }
+  }
+
   private Expr bindArgument(SqlExpression.Argument argument) {
+    refuseLongDecimal(findLongDecimal(argument));
     Scope scope = block.getScope();
     // A token index in a view refers to the view's own text.
     int index = scope.viewDepth() > 0 ? -1 : context.getArguments().findIndex(argument);
@@ -224,8 +246,21 @@ final class ExpressionBinder {
       return bindRandomCall(call);
     }
     List<Expr> arguments = new ArrayList<>(call.arguments().size());
+    BigDecimal longDecimal = null;
+    boolean hasFloatingPoint = false;
     for (SqlExpression argument : call.arguments()) {
-      arguments.add(bindPart(argument));
+      BigDecimal number = findLongDecimal(argument);
+      if (number == null) {
+        arguments.add(bindPart(argument));
+        hasFloatingPoint |= Types.isFloatingPoint(arguments.getLast().type());
+      } else {
+        arguments.add(Expressions.createConstant(number));
+        longDecimal = number;
+      }
+    }
+    // Beside a floating-point operand, any number is converted to a DOUBLE.
+    if (!hasFloatingPoint) {
+      refuseLongDecimal(longDecimal);
     }
     return context.getFunctions().resolveCall(call.name(), arguments);
   }

@@ -1,5 +1,7 @@
 package io.yardmaster.planner.binder;
 
+import io.yardmaster.engine.type.Types;
+import java.math.BigDecimal;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.common.ErrorCode;
@@ -40,6 +42,28 @@ public record StatementArguments(
       values.add(readValue(argument, parameters));
     }
     return new StatementArguments(parameters, tokenIndexes, values, text.spellings());
+  }
+
+  /** Returns the number in {@code expression}, if it is a literal or parameter that no DECIMAL holds. */
+  @Nullable BigDecimal findLongDecimal(SqlExpression expression) {
+    Object value =
+        switch (expression) {
+          case SqlExpression.Constant constant -> constant.value();
+          case SqlExpression.Parameter(int index, _) when index < parameters.size() -> parameters.get(index);
+          case SqlExpression.Call call when call.name().equals("negative") && call.arguments().size() == 1 -> {
+            BigDecimal number = findLongDecimal(call.arguments().getFirst());
+            yield number == null ? null : number.negate();
+          }
+          default -> null;
+        };
+    return value instanceof BigDecimal number && !Types.isDecimal(createConstant(number).type())
+        ? number
+        : null;
+  }
+
+  /** A plan for such a number is not cached, because its slot would look like a DOUBLE's. */
+  public boolean hasLongDecimal(SqlText.Normalized text) {
+    return text.arguments().stream().anyMatch(argument -> findLongDecimal(argument) != null);
   }
 
   Constant getValue(SqlExpression.Argument argument) {

@@ -13,8 +13,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rounds each selected literal or parameter of over 38 digits to the DECIMAL column that stores it.
- * As an expression, it would be a DOUBLE.
+ * Rounds each selected literal or parameter of over 38 digits to the column that stores it.
+ * As an expression, it would be refused.
  *
  * @param valueFinder returns such a number, or null for any other expression
  */
@@ -60,17 +60,17 @@ record LongDecimals(
         index++) {
       DataType type = types.get(index);
       BigDecimal number = valueFinder.apply(item.expression());
-      // A number that the cast could turn into NULL is left for the load to reject.
-      if (number != null
-          && Types.isDecimal(type)
-          && (long) number.precision() - number.scale() + type.getScale()
-              < Types.MAX_DECIMAL_PRECISION + (mayCarry(number) ? 0 : 1)) {
-        SqlExpression rounded =
-            new SqlExpression.Cast(
-                new SqlExpression.Constant(number.toString()),
-                "decimal",
-                List.of(Types.MAX_DECIMAL_PRECISION, type.getScale()));
-        items.set(index, new SelectItem.SingleColumn(rounded, item.alias(), item.sourceText()));
+      if (number != null) {
+        SqlExpression text = new SqlExpression.Constant(number.toString());
+        // The load converts text, and rejects a number that the cast could turn into NULL.
+        SqlExpression value =
+            Types.isDecimal(type)
+                    && (long) number.precision() - number.scale() + type.getScale()
+                        < Types.MAX_DECIMAL_PRECISION + (mayCarry(number) ? 0 : 1)
+                ? new SqlExpression.Cast(
+                    text, "decimal", List.of(Types.MAX_DECIMAL_PRECISION, type.getScale()))
+                : text;
+        items.set(index, new SelectItem.SingleColumn(value, item.alias(), item.sourceText()));
       }
     }
   }

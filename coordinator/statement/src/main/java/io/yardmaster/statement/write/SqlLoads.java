@@ -39,7 +39,7 @@ final class SqlLoads {
    */
   static SqlExpression adaptToColumn(
       SqlExpression value, ColumnDefinition column, StatementContext context) {
-    // As an expression, it would be a DOUBLE.
+    // As an expression, it would be refused.
     BigDecimal number = findLongDecimal(value, context);
     if (number != null) {
       return new SqlExpression.Constant(number.toString());

@@ -71,16 +71,4 @@ class AnswerKnownIssuesTest {
 
     assertCorrectBehavior(() -> assertThat(rows).containsExactly("1799500000123458"));
   }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-6: in an expression, a literal of more than 38 digits is a DOUBLE",
-      withExceptions = KnownIssueError.class)
-  void computesWithDecimalOfMoreThan38Digits() {
-    List<String> rows =
-        database.executeSql(
-            "SELECT CAST(123456.123456789012345678111111111111111111 + 1 AS DECIMAL(38,18))");
-
-    assertCorrectBehavior(() -> assertThat(rows).containsExactly("123457.123456789012345678"));
-  }
 }
