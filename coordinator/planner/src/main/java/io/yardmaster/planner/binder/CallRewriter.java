@@ -21,7 +21,7 @@ public final class CallRewriter {
       Set.of("microsecond", "second", "minute", "hour", "day", "week", "month", "quarter", "year");
 
   /** An ordering of rows nests once for each field. */
-  private static final int MAX_ROW_WIDTH = 64;
+  static final int MAX_ROW_WIDTH = 64;
 
   private CallRewriter() {}
 

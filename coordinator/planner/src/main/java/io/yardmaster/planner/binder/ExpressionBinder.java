@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import io.yardmaster.planner.expression.RowLists;
 import java.math.BigDecimal;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
@@ -106,6 +107,7 @@ final class ExpressionBinder {
           case SqlExpression.ColumnName(List<String> name) -> bindColumn(name);
           case SqlExpression.Variable variable ->
               context.getSlots().createPlaceholder(new SlotSource.VariableValue(variable));
+          case SqlExpression.Call call when isLongRowList(call) -> bindRowList(call);
           case SqlExpression.Call call -> bindCall(CallRewriter.rewriteCall(call));
           case SqlExpression.WindowCall call -> bindWindowCall(call);
           case SqlExpression.Cast cast ->
@@ -263,6 +265,30 @@ final class ExpressionBinder {
       refuseLongDecimal(longDecimal);
     }
     return context.getFunctions().resolveCall(call.name(), arguments);
+  }
+
+  private static boolean isLongRowList(SqlExpression.Call call) {
+    return call.name().equals("in")
+        && call.arguments().size() > RowLists.MIN_ELEMENT_COUNT
+        && call.arguments().getFirst() instanceof SqlExpression.Row first
+        && first.fields().size() <= CallRewriter.MAX_ROW_WIDTH
+        && call.arguments().stream()
+            .allMatch(
+                argument ->
+                    argument instanceof SqlExpression.Row(List<SqlExpression> fields)
+                        && fields.size() == first.fields().size()
+                        && fields.stream().noneMatch(SqlExpression.Row.class::isInstance));
+  }
+
+  private Expr bindRowList(SqlExpression.Call call) {
+    List<List<Expr>> rows =
+        call.arguments().stream()
+            .map(row -> ((SqlExpression.Row) row).fields().stream().map(this::bindPart).toList())
+            .toList();
+    // Each element is compared with the row, which may be large.
+    rows.forEach(_ -> rows.getFirst().forEach(context.getLimits()::countExpression));
+    return new RowLists(context.getSlots(), context.getFunctions())
+        .resolveInList(rows.getFirst(), rows.subList(1, rows.size()));
   }
 
   static boolean isRandomCall(SqlExpression expression) {
