@@ -2,6 +2,7 @@ package io.yardmaster.planner;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.engine.expression.FlatTreeReader;
 import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -15,6 +16,7 @@ import io.yardmaster.planner.plan.LogicalPlan.Sort;
 import io.yardmaster.planner.plan.LogicalPlan.UnionAll;
 import io.yardmaster.planner.plan.LogicalPlan.Values;
 import io.yardmaster.planner.plan.LogicalPlan.Window;
+import io.yardmaster.sql.SqlLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +57,7 @@ final class PlanInstantiator {
       case Project project ->
           new Project(
               instantiatePlan(project.input()),
-              project.expressions().stream().map(folder::fold).toList());
+              project.expressions().stream().map(this::foldExpression).toList());
       case Aggregate aggregate ->
           DeferredProjection.rewriteAggregate(
               new Aggregate(
@@ -104,8 +106,27 @@ final class PlanInstantiator {
 
   /** Returns null for a predicate that is always TRUE, so a constant result is never TRUE. */
   private @Nullable Expr foldPredicate(@Nullable Expr predicate) {
-    Expr folded = predicate == null ? null : folder.fold(predicate);
+    Expr folded = predicate == null ? null : foldExpression(predicate);
     return Expressions.TRUE.equals(folded) ? null : folded;
+  }
+
+  private Expr foldExpression(Expr expression) {
+    Expr folded = folder.fold(expression);
+    SqlLimits.checkLimit(
+        "the depth of an expression with its conversions",
+        measureDepth(folded),
+        FlatTreeReader.MAX_DEPTH);
+    return folded;
+  }
+
+  private static int measureDepth(Expr expression) {
+    int maxArgumentDepth = 0;
+    if (expression instanceof Expr.Call call) {
+      for (Expr argument : call.arguments()) {
+        maxArgumentDepth = Math.max(maxArgumentDepth, measureDepth(argument));
+      }
+    }
+    return maxArgumentDepth + 1;
   }
 
   private static LogicalPlan createEmpty(LogicalPlan plan) {

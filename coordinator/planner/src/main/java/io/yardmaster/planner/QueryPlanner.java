@@ -3,7 +3,6 @@ package io.yardmaster.planner;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.RequestControl;
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
@@ -19,6 +18,7 @@ import io.yardmaster.planner.expression.FunctionResolver;
 import io.yardmaster.planner.optimizer.Optimizer;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.DeepRecursion;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
@@ -228,14 +228,9 @@ public final class QueryPlanner {
 
   private static <T> T translateErrors(Supplier<T> action) {
     try {
-      return action.get();
+      return DeepRecursion.runPass(action);
     } catch (EngineException e) {
       throw EngineErrors.translateFailure(e);
-    } catch (StackOverflowError _) {
-      // Each text is within its limits, but the depths of nested views add up.
-      throw new YardmasterException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "Statement is too complex: it is nested too deeply once expanded");
     }
   }
 }

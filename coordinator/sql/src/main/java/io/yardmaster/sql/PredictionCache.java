@@ -40,7 +40,9 @@ final class PredictionCache {
 
     LimitedSimulator(SqlParser parser, Generation generation, int tokenCount) {
       super(parser, SqlParser._ATN, generation.automata, generation.contexts);
-      maxCachedStepCount = (long) tokenCount * SqlLimits.MAX_LOOK_AHEAD_STEPS_PER_TOKEN;
+      maxCachedStepCount =
+          (long) tokenCount * SqlLimits.MAX_LOOK_AHEAD_STEPS_PER_TOKEN
+              + SqlLimits.MAX_LOOK_AHEAD_STEPS_FOR_NESTING;
     }
 
     @Override

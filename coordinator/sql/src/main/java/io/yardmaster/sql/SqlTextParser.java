@@ -74,6 +74,10 @@ public final class SqlTextParser {
   /** Parses {@code text} with {@code rule}, which must end in EOF. */
   public <T extends ParserRuleContext> T parse(SqlText text, Function<SqlParser, T> rule) {
     checkNestingDepth(text);
+    return DeepRecursion.runPass(() -> runParser(text, rule));
+  }
+
+  private <T extends ParserRuleContext> T runParser(SqlText text, Function<SqlParser, T> rule) {
     try {
       return rule.apply(createParser(text, PredictionMode.SLL));
     } catch (ParseCancellationException _) {

@@ -42,6 +42,7 @@ public final class SyntaxTreeBuilder {
   private final Map<Integer, String> replacementsByOffset = new HashMap<>();
   private final Map<Integer, DerivedName> derivedNamesByStopOffset = new HashMap<>();
   private int depth;
+  private int relationDepth;
   private long windowTokenCount;
 
   public SyntaxTreeBuilder(SqlText text) {
@@ -87,6 +88,16 @@ public final class SyntaxTreeBuilder {
     return subtree;
   }
 
+  /** Like {@link #buildNested}, for joins and set operations. */
+  private <T> T buildNestedRelation(int levelCount, Supplier<T> builder) {
+    relationDepth += levelCount;
+    SqlLimits.checkLimit(
+        "the depth of joins and set operations", relationDepth, SqlLimits.MAX_RELATION_DEPTH);
+    T subtree = builder.get();
+    relationDepth -= levelCount;
+    return subtree;
+  }
+
   /** A named window is copied to each call that uses it. */
   void countWindowTokens(SqlParser.WindowContext window) {
     windowTokenCount += window.getSourceInterval().length();
@@ -117,7 +128,8 @@ public final class SyntaxTreeBuilder {
     return switch (context) {
       case SqlParser.SelectTermContext term -> buildSelect(term.select());
       case SqlParser.NestedTermContext term -> buildQuery(term.query());
-      default -> buildNested(1, () -> buildSetOperation((SqlParser.SetOperationContext) context));
+      default ->
+          buildNestedRelation(1, () -> buildSetOperation((SqlParser.SetOperationContext) context));
     };
   }
 
@@ -297,11 +309,13 @@ public final class SyntaxTreeBuilder {
   }
 
   public TableReference buildCrossJoins(List<SqlParser.JoinedRelationContext> relations) {
-    return buildNested(
+    return buildNestedRelation(
         relations.size() - 1,
         () ->
             relations.stream()
-                .map(relation -> buildNested(relation.join().size(), () -> buildJoins(relation)))
+                .map(
+                    relation ->
+                        buildNestedRelation(relation.join().size(), () -> buildJoins(relation)))
                 .reduce(
                     (left, right) ->
                         new TableReference.Join(
@@ -355,7 +369,7 @@ public final class SyntaxTreeBuilder {
               decodeIdentifiers(table.identifierList()));
       case SqlParser.LateralViewContext view ->
           new TableReference.LateralView(
-              buildNested(1, () -> buildRelation(view.relation())),
+              buildNestedRelation(1, () -> buildRelation(view.relation())),
               view.outer != null,
               new SqlExpression.Call(
                   decodeIdentifier(view.name).toLowerCase(Locale.ROOT),

@@ -7,6 +7,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.planner.EngineErrors;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.DeepRecursion;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.security.StatementRedactor;
 import io.yardmaster.statement.session.ResultSink;
@@ -84,7 +85,16 @@ public final class SqlSession implements AutoCloseable {
   private <T> T runInContext(StatementRequest request, Function<StatementContext, T> action) {
     StatementContext context = state.beginStatement(request, cluster, admission);
     try (context) {
-      return context.getControl().callAsCurrent(() -> action.apply(context));
+      return context
+          .getControl()
+          .callAsCurrent(
+              () -> {
+                try {
+                  return action.apply(context);
+                } catch (StackOverflowError _) {
+                  throw DeepRecursion.createDepthError();
+                }
+              });
     } catch (RuntimeException e) {
       YardmasterException unredacted =
           describeKeptWrites(

@@ -20,6 +20,8 @@ final class MemberCommands {
   private static final List<String> COORDINATOR_OPTIONS =
       List.of(
           "-Xmx2g",
+          // For SQL that is nested 1,000 deep. A thread commits only the part that it uses.
+          "-Xss16m",
           "-XX:MaxGCPauseMillis=20",
           // The intrinsics of String.indexOf have no safepoint, so a long search would stop all
           // threads.

@@ -1,7 +1,5 @@
 package io.yardmaster.planner.binder;
 
-import io.yardmaster.planner.expression.RowLists;
-import java.math.BigDecimal;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +11,7 @@ import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.ExplicitCasts;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.HexLiterals;
+import io.yardmaster.planner.expression.RowLists;
 import io.yardmaster.planner.expression.SlotSource;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.SortExpression;
@@ -22,6 +21,7 @@ import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SortItem;
 import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.sql.tree.WindowDefinition;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,8 @@ final class ExpressionBinder {
           case SqlExpression.Call call -> bindCall(CallRewriter.rewriteCall(call));
           case SqlExpression.WindowCall call -> bindWindowCall(call);
           case SqlExpression.Cast cast ->
-              ExplicitCasts.resolveCast(bindCastOperand(cast.operand()), cast, context.getFunctions());
+              ExplicitCasts.resolveCast(
+                  bindCastOperand(cast.operand()), cast, context.getFunctions());
           case SqlExpression.ScalarSubquery(Query query) ->
               createSubqueryBinder().bindScalar(query);
           case SqlExpression.Exists _, SqlExpression.AnyComparison _ ->

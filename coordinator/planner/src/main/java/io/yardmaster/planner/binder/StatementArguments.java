@@ -1,14 +1,14 @@
 package io.yardmaster.planner.binder;
 
-import io.yardmaster.engine.type.Types;
-import java.math.BigDecimal;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.tree.SqlExpression;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,13 +44,18 @@ public record StatementArguments(
     return new StatementArguments(parameters, tokenIndexes, values, text.spellings());
   }
 
-  /** Returns the number in {@code expression}, if it is a literal or parameter that no DECIMAL holds. */
+  /**
+   * Returns the number in {@code expression}, if it is a literal or parameter that no DECIMAL
+   * holds.
+   */
   @Nullable BigDecimal findLongDecimal(SqlExpression expression) {
     Object value =
         switch (expression) {
           case SqlExpression.Constant constant -> constant.value();
-          case SqlExpression.Parameter(int index, _) when index < parameters.size() -> parameters.get(index);
-          case SqlExpression.Call call when call.name().equals("negative") && call.arguments().size() == 1 -> {
+          case SqlExpression.Parameter(int index, _) when index < parameters.size() ->
+              parameters.get(index);
+          case SqlExpression.Call call
+              when call.name().equals("negative") && call.arguments().size() == 1 -> {
             BigDecimal number = findLongDecimal(call.arguments().getFirst());
             yield number == null ? null : number.negate();
           }

@@ -52,7 +52,8 @@ final class ComparisonResolver {
   Expr resolveComparison(String function, List<Expr> arguments) {
     List<Expr> operands =
         convertBooleanText(
-            jsonFunctions.convertForComparison(Quotients.roundForComparison(arguments, !EQUALITY_TESTS.contains(function))));
+            jsonFunctions.convertForComparison(
+                Quotients.roundForComparison(arguments, !EQUALITY_TESTS.contains(function))));
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
       return compareInCommonType(

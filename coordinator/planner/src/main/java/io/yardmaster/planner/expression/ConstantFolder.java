@@ -120,10 +120,17 @@ public final class ConstantFolder {
         arguments.add(fold(value));
       }
     }
-    arguments.add(fold(fallback));
-    return arguments.size() == 1
-        ? arguments.getFirst()
-        : new Expr.Call(call.function(), call.type(), arguments);
+    Expr otherwise = fold(fallback);
+    if (arguments.isEmpty()) {
+      return otherwise;
+    }
+    // A chain of IFs becomes one CASE, because a node limits the depth of an expression.
+    if (otherwise instanceof Expr.Call nested && nested.function().equals("case")) {
+      return new Expr.Call(
+          "case", call.type(), Expressions.concatLists(arguments, nested.arguments()));
+    }
+    arguments.add(otherwise);
+    return new Expr.Call(call.function(), call.type(), arguments);
   }
 
   /** Stops at the first value, so the check that follows a conversion costs a constant nothing. */

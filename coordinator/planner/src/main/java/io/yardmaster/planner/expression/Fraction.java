@@ -15,7 +15,9 @@ record Fraction(Term dividend, Term divisor) {
 
   private static final Term ONE = Term.of(Expressions.createConstant(1L));
 
-  /** A DECIMAL expression whose magnitude is at most {@code bound}, and which may not fit its type. */
+  /**
+   * A DECIMAL expression whose magnitude is at most {@code bound}, and which may not fit its type.
+   */
   record Term(Expr value, BigDecimal bound, int scale) {
     static Term of(Expr exact) {
       DataType type = Coercions.toDecimal(exact.type());
@@ -26,7 +28,10 @@ record Fraction(Term dividend, Term divisor) {
             default ->
                 exact.type().equals(Types.BIGINT)
                     ? BigDecimal.valueOf(Long.MIN_VALUE).abs()
-                    : BigDecimal.TEN.pow(type.getPrecision()).subtract(BigDecimal.ONE).movePointLeft(type.getScale());
+                    : BigDecimal.TEN
+                        .pow(type.getPrecision())
+                        .subtract(BigDecimal.ONE)
+                        .movePointLeft(type.getScale());
           };
       // With a bound of at least 1, a product fits only if its factors do.
       return new Term(exact.castTo(type), bound.max(BigDecimal.ONE), type.getScale());
@@ -47,16 +52,20 @@ record Fraction(Term dividend, Term divisor) {
     /** Makes zero NULL, for a divisor that becomes a factor of a dividend. */
     Term excludeZero() {
       Expr zero = Expressions.createConstant(0L).castTo(value.type());
-      return equals(ONE) ? this : new Term(Expressions.createCall("nullif", value, zero), bound, scale);
+      return equals(ONE)
+          ? this
+          : new Term(Expressions.createCall("nullif", value, zero), bound, scale);
     }
 
     boolean fitsDecimal() {
-      return bound.movePointRight(scale).compareTo(BigDecimal.TEN.pow(Types.MAX_DECIMAL_PRECISION)) < 0;
+      return bound.movePointRight(scale).compareTo(BigDecimal.TEN.pow(Types.MAX_DECIMAL_PRECISION))
+          < 0;
     }
 
     private Term combineWith(String function, Term other, BigDecimal newBound, int newScale) {
       DataType type = createType(Math.min(newScale, Types.MAX_DECIMAL_PRECISION));
-      return new Term(new Expr.Call(function, type, List.of(value, other.value)), newBound, newScale);
+      return new Term(
+          new Expr.Call(function, type, List.of(value, other.value)), newBound, newScale);
     }
   }
 
@@ -102,11 +111,15 @@ record Fraction(Term dividend, Term divisor) {
     return switch (function) {
       case "add", "subtract" ->
           new Fraction(
-              dividend.multiplyBy(other.divisor).addOrSubtract(function, other.dividend.multiplyBy(divisor)),
+              dividend
+                  .multiplyBy(other.divisor)
+                  .addOrSubtract(function, other.dividend.multiplyBy(divisor)),
               divisor.multiplyBy(other.divisor));
       case "divide" ->
-          new Fraction(dividend.multiplyBy(other.divisor.excludeZero()), divisor.multiplyBy(other.dividend));
-      default -> new Fraction(dividend.multiplyBy(other.dividend), divisor.multiplyBy(other.divisor));
+          new Fraction(
+              dividend.multiplyBy(other.divisor.excludeZero()), divisor.multiplyBy(other.dividend));
+      default ->
+          new Fraction(dividend.multiplyBy(other.dividend), divisor.multiplyBy(other.divisor));
     };
   }
 

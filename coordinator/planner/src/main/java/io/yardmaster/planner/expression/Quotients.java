@@ -87,9 +87,9 @@ public final class Quotients {
   /**
    * Rounds each quotient among the {@code operands} of a comparison to their greatest scale. It
    * then equals both the value that a client reads and a more precise result, such as its own
-   * average. A number with fewer digits than the quotient shows, such as 0, was not read from it, and
-   * is compared with its guard digits. A client may send what it read as a floating-point constant,
-   * so only an ordering reads the guard digits for one.
+   * average. A number with fewer digits than the quotient shows, such as 0, was not read from it,
+   * and is compared with its guard digits. A client may send what it read as a floating-point
+   * constant, so only an ordering reads the guard digits for one.
    */
   static List<Expr> roundForComparison(List<Expr> operands, boolean isOrdering) {
     if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
@@ -115,7 +115,10 @@ public final class Quotients {
       } else if (comparesDoubles) {
         result.add(convertToFloatingPoint(value, Types.DOUBLE));
       } else {
-        int scale = Math.min(Math.max(maxScale, findPreciseScale(value, operands)), getUnrounded(value).type().getScale());
+        int scale =
+            Math.min(
+                Math.max(maxScale, findPreciseScale(value, operands)),
+                getUnrounded(value).type().getScale());
         Expr rounded = scale > value.type().getScale() ? roundAndClamp(value, scale) : value;
         // The cast hides the guard digits, and its operand can still match a group key.
         result.add(new Expr.Call("cast", rounded.type(), List.of(rounded)));

@@ -58,16 +58,20 @@ public record RowLists(Slots slots, FunctionResolver functions) {
     List<Expr> conjuncts = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
       int fieldIndex = index;
-      conjuncts.add(createInList(operands.get(index), Lists.transform(rows, row -> row.get(fieldIndex))));
+      conjuncts.add(
+          createInList(operands.get(index), Lists.transform(rows, row -> row.get(fieldIndex))));
     }
     Expr lookup =
-        createInList(encodeRow(operands), Lists.transform(rows, row -> slots.pinAndFold(encodeRow(row))));
+        createInList(
+            encodeRow(operands), Lists.transform(rows, row -> slots.pinAndFold(encodeRow(row))));
     // With two fields beside a NULL, only the equalities tell FALSE from NULL.
     conjuncts.add(
         operands.size() == 2
             ? lookup
             : createCall(
-                "coalesce", lookup, createDisjunction(Lists.transform(rows, row -> compareRows(operands, row)))));
+                "coalesce",
+                lookup,
+                createDisjunction(Lists.transform(rows, row -> compareRows(operands, row)))));
     return createConjunction(conjuncts);
   }
 
@@ -80,7 +84,9 @@ public record RowLists(Slots slots, FunctionResolver functions) {
 
   private static Expr createInList(Expr operand, List<Expr> constants) {
     return new Expr.Call(
-        "in", Types.BOOLEAN, Expressions.concatLists(List.of(operand), constants.stream().distinct().toList()));
+        "in",
+        Types.BOOLEAN,
+        Expressions.concatLists(List.of(operand), constants.stream().distinct().toList()));
   }
 
   /** Returns a text that is equal exactly for equal rows, and NULL if a field is. */

@@ -16,10 +16,14 @@ public final class StoredValues {
         : Quotients.roundForColumn(divideExactly(value, columnType), columnType);
   }
 
-  /** Replaces arithmetic on quotients of integers, which is DOUBLE, if {@code columnType} is exact. */
+  /**
+   * Replaces arithmetic on quotients of integers, which is DOUBLE, if {@code columnType} is exact.
+   */
   public static Expr divideExactly(Expr value, DataType columnType) {
     Fraction fraction =
-        Types.isInteger(columnType) || Types.isDecimal(columnType) ? Fraction.tryConvert(value) : null;
+        Types.isInteger(columnType) || Types.isDecimal(columnType)
+            ? Fraction.tryConvert(value)
+            : null;
     return fraction == null ? value : fraction.divideToScale(columnType.getScale());
   }
 }

@@ -11,6 +11,7 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.WindowCall;
+import io.yardmaster.sql.DeepRecursion;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -79,7 +80,7 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
   }
 
   public static PlanCost estimate(LogicalPlan plan, Catalog catalog) {
-    Subtree subtree = new Subtree(plan, catalog, new HashMap<>());
+    Subtree subtree = DeepRecursion.runPass(() -> new Subtree(plan, catalog, new HashMap<>()));
     return new PlanCost(subtree.memoryBytes, subtree.stepsPerRow, subtree.nodeCount);
   }
 
@@ -87,7 +88,8 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
   public static PlanCost estimate(Expr expression, int columnCount) {
     long[] lengths = new long[columnCount];
     Arrays.fill(lengths, STORED_STRING_BYTES);
-    ExpressionCost cost = new ExpressionCost(List.of(expression), lengths);
+    ExpressionCost cost =
+        DeepRecursion.runPass(() -> new ExpressionCost(List.of(expression), lengths));
     return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow(), cost.getNodeCount());
   }
 

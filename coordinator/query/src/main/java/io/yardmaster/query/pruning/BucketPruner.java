@@ -10,12 +10,14 @@ import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.query.pruning.Condition.Comparison;
+import io.yardmaster.sql.DeepRecursion;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,12 @@ final class BucketPruner {
    * @param distributionColumns the index in {@code types} of each distribution column, or -1
    */
   BucketPruner(List<Expr> conjuncts, List<Integer> distributionColumns, List<DataType> types) {
-    keys = distributionColumns.isEmpty() ? null : listKeys(conjuncts, distributionColumns, types);
+    keys =
+        distributionColumns.isEmpty()
+            ? null
+            : DeepRecursion.runPass(
+                    () -> Optional.ofNullable(listKeys(conjuncts, distributionColumns, types)))
+                .orElse(null);
   }
 
   /** Returns the ascending buckets to read in a partition with {@code bucketCount} buckets. */

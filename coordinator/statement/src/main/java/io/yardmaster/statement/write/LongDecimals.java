@@ -13,8 +13,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rounds each selected literal or parameter of over 38 digits to the column that stores it.
- * As an expression, it would be refused.
+ * Rounds each selected literal or parameter of over 38 digits to the column that stores it. As an
+ * expression, it would be refused.
  *
  * @param valueFinder returns such a number, or null for any other expression
  */

@@ -55,7 +55,7 @@ class ExpressionLimitTest {
             "nested branches",
             MEMORY_LIMIT,
             "SELECT %s FROM t"
-                .formatted(nestTerm("if(id DIV 4 = #, lpad(s, 1000000, 'x'), $)", 60))),
+                .formatted(nestTerm("if(id DIV 4 = #, lpad(s, 1000000, 'x'), trim($))", 60))),
         arguments(
             "retained patterns",
             MEMORY_LIMIT,
