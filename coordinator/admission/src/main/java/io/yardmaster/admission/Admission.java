@@ -22,6 +22,9 @@ public final class Admission {
   /** Each user can hold this fraction of {@link ResourceGroup#EXPRESSION_MEMORY} at any time. */
   private static final int GUARANTEED_EXPRESSION_MEMORY_DIVISOR = 8;
 
+  /** A small scan keeps a core busy, while a seek mostly waits for the network. */
+  private static final int POINT_PERMITS_PER_SMALL_PERMIT = 4;
+
   private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
   /**
@@ -49,6 +52,8 @@ public final class Admission {
   private final FairShare<Integer> statementConnections =
       new FairShare<>("connectionId", /* multipleOfFreeAmount= */ 3);
   private final SpillSpace spillSpace;
+  private final NodeQueues pointQueues;
+  private final NodeQueues smallQueues;
   private final CpuRateLimiter cpuRateLimiter;
   private final ScanConcurrencyLimiter scanConcurrencyLimiter;
   private final WorkerThreads workerThreads;
@@ -71,11 +76,22 @@ public final class Admission {
           group,
           new AdmissionQueue(createBudget(group, settings), readLimits(group, settings), clock));
     }
+    int concurrency = settings.get(AdmissionSettings.SMALL_CONCURRENCY);
+    AdmissionQueue.Limits nodeLimits = readLimits(ResourceGroup.MEDIUM_QUERIES, settings);
+    this.pointQueues = new NodeQueues("point_queries", concurrency, nodeLimits, clock, registry);
+    this.smallQueues =
+        new NodeQueues(
+            "small_queries",
+            Math.ceilDiv(concurrency, POINT_PERMITS_PER_SMALL_PERMIT),
+            nodeLimits,
+            clock,
+            registry);
     this.cpuRateLimiter =
         new CpuRateLimiter(Runtime.getRuntime().availableProcessors(), clock.nanoTime(), registry);
     this.scanConcurrencyLimiter =
         new ScanConcurrencyLimiter(
             getQueue(ResourceGroup.PACED_FRAGMENTS),
+            smallQueues,
             settings.get(AdmissionSettings.TARGET_PUBLISH_LATENCY),
             clock);
   }
@@ -107,6 +123,16 @@ public final class Admission {
 
   public AdmissionQueue getQueue(ResourceGroup group) {
     return requireNonNull(queues.get(group));
+  }
+
+  /** Returns the queues of fragments that read few rows, such as seeks. */
+  public NodeQueues getPointQueues() {
+    return pointQueues;
+  }
+
+  /** Returns the queues of the fragments of small scans, such as those of dashboards. */
+  public NodeQueues getSmallQueues() {
+    return smallQueues;
   }
 
   public ScanConcurrencyLimiter getScanConcurrencyLimiter() {
@@ -146,7 +172,9 @@ public final class Admission {
     Function<Setting<Integer>, Budget> fromSetting =
         setting -> new Budget(name, setting.name(), settings.get(setting), registry);
     return switch (group) {
-      case SMALL_QUERIES, MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
+      case CPU_INTENSIVE_QUERIES ->
+          new Budget(name, "coreCount", Runtime.getRuntime().availableProcessors(), registry);
+      case MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
       case CACHE_BUILDS -> fromSetting.apply(AdmissionSettings.CACHE_BUILD_CONCURRENCY);
@@ -167,13 +195,14 @@ public final class Admission {
   private static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
     int maxLength = settings.get(AdmissionSettings.MAX_QUEUE_LENGTH);
     return switch (group) {
-      case SMALL_QUERIES, MEDIUM_QUERIES ->
+      case MEDIUM_QUERIES ->
           new AdmissionQueue.Limits(
               maxLength,
               "query_small_",
               settings.get(AdmissionSettings.SMALL_MAX_QUEUE_DELAY),
               settings.get(AdmissionSettings.SMALL_QUEUE_TIMEOUT));
-      case LARGE_QUERIES,
+      case CPU_INTENSIVE_QUERIES,
+          LARGE_QUERIES,
           EXPORTS,
           CACHE_BUILDS,
           MEMORY_INTENSIVE_QUERIES,

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionQueue {
   static final String DELAY_METRIC_NAME = "yardmaster.admission.delay";
+  static final String WAITING_METRIC_NAME = "yardmaster.admission.waiting";
 
   /** A request for at most this fraction of the budget does not wait behind larger ones. */
   private static final int SMALL_REQUEST_DIVISOR = 16;
+
+  /**
+   * At three times the capacity, a new request waits three times as long as the oldest one has.
+   * With this divisor it still starts before its deadline, and the work that starts can finish.
+   */
+  private static final int REMAINING_TIME_DIVISOR = 4;
 
   /** A budget takes no lock, so it cannot notify the queue when a sibling frees shared memory. */
   private static final Duration PARENT_POLL_INTERVAL = Duration.ofMillis(20);
@@ -64,14 +72,19 @@ public final class AdmissionQueue {
     this.limits = limits;
     this.clock = clock;
     this.delayTimer = budget.registerTimer(DELAY_METRIC_NAME);
-    budget.registerGauge("yardmaster.admission.waiting", this::getWaitingCount);
+    budget.registerGauge(WAITING_METRIC_NAME, this::getWaitingCount);
   }
 
   /**
    * Returns a permit that is granted or waiting, or throws {@link RejectedException}. The caller
    * must close it. An {@code amount} above the budget's limit takes the whole budget.
    */
-  public synchronized Permit requestPermit(String user, long amount) {
+  public Permit requestPermit(String user, long amount) {
+    return requestPermit(user, amount, Long.MAX_VALUE);
+  }
+
+  /** Also rejects a request whose deadline, in {@code remainingNanos}, would pass in the queue. */
+  synchronized Permit requestPermit(String user, long amount, long remainingNanos) {
     Permit permit = new Permit(this, user, Math.min(amount, budget.getLimit()), clock.nanoTime());
     boolean skipsQueue =
         waitingCount == 0
@@ -81,7 +94,7 @@ public final class AdmissionQueue {
       permit.getGrant().complete(permit);
       return permit;
     }
-    checkQueueDelay(permit);
+    checkQueueDelay(permit, remainingNanos);
     if (waitingCount >= limits.maxLength()) {
       evictPermitFor(user);
     }
@@ -201,10 +214,22 @@ public final class AdmissionQueue {
     grantWaitingPermits();
   }
 
-  private void checkQueueDelay(Permit permit) {
+  private void checkQueueDelay(Permit permit, long remainingNanos) {
     Deque<Permit> backlog = waitingByUser.get(permit.user);
-    if (backlog != null
-        && permit.arrivalNanos - backlog.getFirst().arrivalNanos > limits.maxDelay().toNanos()) {
+    if (backlog == null) {
+      return;
+    }
+    long delayNanos = permit.arrivalNanos - backlog.getFirst().arrivalNanos;
+    if (delayNanos > remainingNanos / REMAINING_TIME_DIVISOR) {
+      throw budget.reject(
+          Reason.QUEUE_DELAY,
+          "a request of user=%s has waited for %dms, so this one would not finish in its remaining time of %dms"
+              .formatted(
+                  permit.user,
+                  TimeUnit.NANOSECONDS.toMillis(delayNanos),
+                  TimeUnit.NANOSECONDS.toMillis(remainingNanos)));
+    }
+    if (delayNanos > limits.maxDelay().toNanos()) {
       throw budget.reject(
           Reason.QUEUE_DELAY,
           "a request of user=%s has waited longer than %smax_queue_delay=%dms"

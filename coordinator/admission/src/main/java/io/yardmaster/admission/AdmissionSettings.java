@@ -61,7 +61,7 @@ public final class AdmissionSettings {
           "query_small_concurrency",
           64,
           1,
-          "The small queries that run at once on this coordinator. Point queries and cached results do not count.");
+          "The medium queries that run at once on this coordinator, and its point queries on each storage node. Small queries get a quarter as many on each node. Cached results do not count.");
   public static final Setting<Integer> LARGE_CONCURRENCY =
       Setting.ofInt(
           "query_large_concurrency",

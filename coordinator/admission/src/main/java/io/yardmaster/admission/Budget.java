@@ -22,11 +22,15 @@ import org.jspecify.annotations.Nullable;
  * them has been scheduled, which in a burst takes hundreds of milliseconds.
  */
 public final class Budget {
+
+  static final String USED_METRIC_NAME = "yardmaster.admission.used";
+  static final String LIMIT_METRIC_NAME = "yardmaster.admission.limit";
   private final String name;
   private final String limitName;
   private final long guaranteedAmount;
   private final @Nullable Budget parent;
   private final MeterRegistry registry;
+  private final boolean hasGauges;
   private final AtomicLong usedAmount = new AtomicLong();
   private volatile long limit;
 
@@ -37,7 +41,14 @@ public final class Budget {
    * @param limitName names {@code limit} in rejections; the setting, if there is one
    */
   Budget(String name, String limitName, long limit, MeterRegistry registry) {
-    this(name, limitName, limit, Long.MAX_VALUE, null, registry);
+    this(name, limitName, limit, Long.MAX_VALUE, null, registry, /* hasGauges= */ true);
+  }
+
+  /** Creates one of many budgets with this {@code name}, whose owner reports their sums. */
+  static Budget createWithoutGauges(
+      String name, String limitName, long limit, MeterRegistry registry) {
+    return new Budget(
+        name, limitName, limit, Long.MAX_VALUE, null, registry, /* hasGauges= */ false);
   }
 
   private Budget(
@@ -46,15 +57,17 @@ public final class Budget {
       long limit,
       long guaranteedAmount,
       @Nullable Budget parent,
-      MeterRegistry registry) {
+      MeterRegistry registry,
+      boolean hasGauges) {
     this.name = name;
     this.limitName = limitName;
     this.limit = limit;
     this.guaranteedAmount = guaranteedAmount;
     this.parent = parent;
     this.registry = registry;
-    registerGauge("yardmaster.admission.used", usedAmount::get);
-    registerGauge("yardmaster.admission.limit", this::getLimit);
+    this.hasGauges = hasGauges;
+    registerGauge(USED_METRIC_NAME, usedAmount::get);
+    registerGauge(LIMIT_METRIC_NAME, this::getLimit);
     RejectedException.registerCounters(registry, name);
   }
 
@@ -140,7 +153,8 @@ public final class Budget {
         Math.min(childLimit, guarantee + limit),
         guarantee,
         this,
-        registry);
+        registry,
+        hasGauges);
   }
 
   String getName() {
@@ -152,7 +166,14 @@ public final class Budget {
   }
 
   void registerGauge(String metricName, Supplier<Number> value) {
-    Gauge.builder(metricName, value).tag("resource", name).register(registry);
+    if (hasGauges) {
+      registerGauge(registry, name, metricName, value);
+    }
+  }
+
+  static void registerGauge(
+      MeterRegistry registry, String resource, String metricName, Supplier<Number> value) {
+    Gauge.builder(metricName, value).tag("resource", resource).register(registry);
   }
 
   Timer registerTimer(String metricName) {

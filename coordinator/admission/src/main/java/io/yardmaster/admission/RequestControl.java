@@ -45,6 +45,7 @@ public final class RequestControl {
   private long timeoutNanos;
   private long sliceStartNanos;
   private long sliceCount;
+  private long computeNanos;
   private long queueNanos;
   private volatile boolean cancelled;
   private volatile @Nullable Thread waitingThread;
@@ -139,6 +140,20 @@ public final class RequestControl {
     return Duration.ofNanos(queueNanos);
   }
 
+  /** Returns about how long the request has computed, in whole time slices. */
+  public long getComputeNanos() {
+    return computeNanos;
+  }
+
+  /** Charges every further slice, because the request is known to be a long computation. */
+  public void markLongComputation() {
+    sliceCount = Math.max(sliceCount, UNCHARGED_SLICE_COUNT);
+  }
+
+  public String getUser() {
+    return user;
+  }
+
   public void cancel() {
     cancelled = true;
     LockSupport.unpark(waitingThread);
@@ -151,9 +166,11 @@ public final class RequestControl {
   public void checkRunning() {
     long nowNanos = clock.nanoTime();
     throwIfStopped(nowNanos);
-    if (nowNanos - sliceStartNanos > TIME_SLICE_NANOS) {
+    if (nowNanos - sliceStartNanos >= TIME_SLICE_NANOS) {
+      long chargedNanos = Math.min(nowNanos - sliceStartNanos, MAX_CHARGED_SLICE_NANOS);
+      computeNanos += chargedNanos;
       if (++sliceCount > UNCHARGED_SLICE_COUNT) {
-        pauseAfterSlice(nowNanos);
+        pauseAfterSlice(chargedNanos, nowNanos);
       }
       sliceStartNanos = clock.nanoTime();
     }
@@ -165,6 +182,8 @@ public final class RequestControl {
   @CanIgnoreReturnValue
   public <T> T awaitResult(CompletableFuture<T> future) {
     if (!future.isDone()) {
+      // The slice continues afterwards, or a request that waits for each page would never end one.
+      long usedSliceNanos = Math.min(clock.nanoTime() - sliceStartNanos, TIME_SLICE_NANOS);
       Thread thread = Thread.currentThread();
       waitingThread = thread;
       var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
@@ -182,7 +201,7 @@ public final class RequestControl {
         deadlineTimer.cancel();
       }
       waitingThread = null;
-      sliceStartNanos = clock.nanoTime();
+      sliceStartNanos = clock.nanoTime() - usedSliceNanos;
     }
     if (future.isCompletedExceptionally()) {
       throwIfStopped(clock.nanoTime());
@@ -194,6 +213,11 @@ public final class RequestControl {
   /** See {@link AdmissionQueue#requestPermit}. */
   public Permit requestPermit(ResourceGroup group, long amount) {
     return admission.getQueue(group).requestPermit(user, amount);
+  }
+
+  /** Like {@link #requestPermit}, but also rejects work that would not finish by its deadline. */
+  public Permit requestPermitWithinDeadline(ResourceGroup group) {
+    return admission.getQueue(group).requestPermit(user, 1, getRemainingTime().toNanos());
   }
 
   /** Blocks until {@code permit} is granted, and returns it. Closes it if the wait fails. */
@@ -216,8 +240,7 @@ public final class RequestControl {
     awaitResult(timer);
   }
 
-  private void pauseAfterSlice(long nowNanos) {
-    long chargedNanos = Math.min(nowNanos - sliceStartNanos, MAX_CHARGED_SLICE_NANOS);
+  private void pauseAfterSlice(long chargedNanos, long nowNanos) {
     long delayNanos = admission.getCpuRateLimiter().chargeSlice(chargedNanos, nowNanos);
     if (chargedNanos == MAX_CHARGED_SLICE_NANOS) {
       delayNanos = Math.max(delayNanos, MIN_PAUSE_AFTER_LONG_SLICE_NANOS);

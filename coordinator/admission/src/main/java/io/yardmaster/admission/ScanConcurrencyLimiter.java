@@ -4,9 +4,9 @@ import io.yardmaster.common.EventLoop;
 import java.time.Duration;
 
 /**
- * Sets the limit of {@link ResourceGroup#PACED_FRAGMENTS} by congestion control, so that large
- * scans use only the capacity that loads leave. Thread-safe: its state is confined to the clock's
- * thread.
+ * Sets the limits of {@link ResourceGroup#PACED_FRAGMENTS} and of the small scans on each node by
+ * congestion control, so that scans use only the capacity that loads leave. Thread-safe: its state
+ * is confined to the clock's thread.
  *
  * <p>Nodes have no priorities and do not report their load. The signal is the time from a commit
  * until it is visible, which includes the CPU and disk queues of its nodes, and which every
@@ -16,6 +16,7 @@ import java.time.Duration;
 public final class ScanConcurrencyLimiter {
   private static final int MIN_LIMIT = 4;
   private static final int INITIAL_LIMIT = 8;
+  private static final int MIN_LIMIT_PER_NODE = 2;
   private static final double MIN_DECREASE_FACTOR = 0.5;
   private static final double MAX_DECREASE_FACTOR = 0.8;
 
@@ -35,11 +36,14 @@ public final class ScanConcurrencyLimiter {
   private static final int AVERAGED_PUBLISH_COUNT = 128;
 
   private final AdmissionQueue queue;
+  private final NodeQueues smallQueues;
+  private final long maxLimitPerNode;
   private final EventLoop clock;
   private final long minTargetNanos;
   private volatile double targetNanos;
   private double meanLatencyNanos;
   private double limit = INITIAL_LIMIT;
+  private double limitPerNode;
 
   /** The product of recent changes, at most 1. It ignores local demand, so coordinators agree. */
   private double netDecreaseFactor = 1;
@@ -48,8 +52,12 @@ public final class ScanConcurrencyLimiter {
   private long lastDecreaseNanos;
   private boolean isIdle = true;
 
-  ScanConcurrencyLimiter(AdmissionQueue queue, Duration minTarget, EventLoop clock) {
+  ScanConcurrencyLimiter(
+      AdmissionQueue queue, NodeQueues smallQueues, Duration minTarget, EventLoop clock) {
     this.queue = queue;
+    this.smallQueues = smallQueues;
+    maxLimitPerNode = smallQueues.getLimitPerNode();
+    limitPerNode = (double) maxLimitPerNode;
     this.clock = clock;
     minTargetNanos = minTarget.toNanos();
     targetNanos = (double) minTargetNanos;
@@ -79,14 +87,17 @@ public final class ScanConcurrencyLimiter {
     }
     updateTarget(latencyNanos, elapsedSeconds);
     queue.setLimit(Math.round(limit));
+    smallQueues.setLimitPerNode(Math.round(limitPerNode));
     if (isIdle) {
       checkIdleTimeout();
     }
   }
 
-  /** A limit that nothing waits for has not been tested, and so does not grow. */
+  /** A limit that nothing waits for has not been tested, and so grows only if it has a maximum. */
   private void scaleLimit(double factor) {
     netDecreaseFactor = Math.min(1, netDecreaseFactor * factor);
+    limitPerNode =
+        Math.min((double) maxLimitPerNode, Math.max(MIN_LIMIT_PER_NODE, limitPerNode * factor));
     if (factor < 1 || queue.getWaitingCount() > 0) {
       limit = Math.max(MIN_LIMIT, limit * factor);
     }
@@ -113,6 +124,7 @@ public final class ScanConcurrencyLimiter {
     isIdle = !remainingTime.isPositive();
     if (isIdle) {
       queue.setLimit(Long.MAX_VALUE);
+      smallQueues.setLimitPerNode(maxLimitPerNode);
     } else {
       clock.schedule(remainingTime, this::checkIdleTimeout);
     }

@@ -56,6 +56,16 @@ class ScanConcurrencyLimiterTest {
   }
 
   @Test
+  void lowersTheSmallScansOfEachNodeOnlyWhileLoadsAreSlow() {
+    var _ = runLoads(2, 40, _ -> 100);
+    assertThat(admission.getSmallQueues().getLimitPerNode()).isEqualTo(2);
+    assertThat(admission.getPointQueues().getLimitPerNode()).isEqualTo(64);
+
+    var _ = runLoads(10, 40, _ -> 1);
+    assertThat(admission.getSmallQueues().getLimitPerNode()).isEqualTo(16);
+  }
+
+  @Test
   void removesTheLimitWhenLoadsStop() {
     queueFragments();
 

@@ -22,6 +22,7 @@ import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.EntryState;
 import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.resultcache.store.ScanRate;
 import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewDefinition;
@@ -62,6 +63,7 @@ public final class CachedStage {
 
   private final FragmentTemplate template;
   private final @Nullable StageViews views;
+  private final ScanRate scanRate;
   private final AttemptResources resources;
   private final Caller caller;
   private final CacheReader reader;
@@ -78,10 +80,12 @@ public final class CachedStage {
       CacheReader reader,
       FragmentTemplate template,
       @Nullable StageViews views,
+      ScanRate scanRate,
       AttemptResources resources,
       Caller caller) {
     this.template = template;
     this.views = views;
+    this.scanRate = scanRate;
     this.resources = resources;
     this.caller = caller;
     this.reader = reader;
@@ -146,7 +150,7 @@ public final class CachedStage {
     List<PartitionRead> remaining = listMisses(partitions);
     List<PartitionRead> misses = findStates(remaining, this::getFragment);
     // Before the claims, so that no query waits for one that is itself in a queue.
-    resources.admitScans(listScans(misses));
+    resources.admitScans(listScans(misses), scanRate);
     // While the query was queued, the entries that were missing may have been built.
     var _ = findStates(misses, PartitionRead::listCandidateDefinitions);
     misses.forEach(this::computeAnswer);

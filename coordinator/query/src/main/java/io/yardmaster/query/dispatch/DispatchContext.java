@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param memoryLimitBytes for each fragment; 0 leaves the limit to the node
  * @param extraFragmentsAllowed whether a scan may be hedged and split, which costs work and saves
  *     time
- * @param fragmentPermits requests the permit of each fragment of a scan; null if all start at once
+ * @param fragmentPermits requests the permit of each fragment of a paced scan; null for any other
+ * @param nodePermits null unless each fragment of a scan waits for a permit of its own node
  */
 public record DispatchContext(
     MetadataImage image,
@@ -20,18 +21,29 @@ public record DispatchContext(
     long memoryLimitBytes,
     boolean extraFragmentsAllowed,
     ReplicaFailures failures,
-    @Nullable Supplier<Permit> fragmentPermits) {
+    @Nullable Supplier<Permit> fragmentPermits,
+    @Nullable NodePermits nodePermits) {
   public DispatchContext(
       MetadataImage image,
       long deadlineNanos,
       long memoryLimitBytes,
       boolean extraFragmentsAllowed,
       ReplicaFailures failures) {
-    this(image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null);
+    this(image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, null);
   }
 
   public DispatchContext withPacing(Supplier<Permit> permits) {
     return new DispatchContext(
-        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits);
+        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits, null);
+  }
+
+  public DispatchContext withNodePermits(NodePermits permits) {
+    return new DispatchContext(
+        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, permits);
+  }
+
+  /** Returns 0 if a fragment would start on the node at once. */
+  int getQueuePosition(long nodeId) {
+    return nodePermits == null ? 0 : nodePermits.queues().getQueuePosition(nodeId);
   }
 }

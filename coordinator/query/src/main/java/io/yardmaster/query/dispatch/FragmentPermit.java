@@ -6,8 +6,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The permit that a fragment of a paced scan holds while its node works on it. Without {@link
- * #runWhenGranted}, the other methods do nothing. Confined to its {@link FragmentGroup}.
+ * The permit that a fragment holds while its node works on it. Without {@link #runWhenGranted}, the
+ * other methods do nothing. Confined to its {@link FragmentGroup}.
  */
 final class FragmentPermit {
   /**
@@ -25,12 +25,17 @@ final class FragmentPermit {
   }
 
   /**
-   * Runs {@code action} once the permit is granted. It also runs after the queue's timeout, because
-   * the nodes keep the query's versions only for a limited time.
+   * Runs {@code action} once the permit is granted or rejected. A later grant continues on the
+   * clock's thread, because fragments that fail at once would otherwise start each other
+   * recursively.
    */
   void runWhenGranted(Permit requestedPermit, Runnable action) {
     permit = requestedPermit;
-    var _ = permit.getGrant().whenComplete((_, _) -> action.run());
+    if (permit.getGrant().isDone()) {
+      action.run();
+    } else {
+      var _ = permit.getGrant().whenCompleteAsync((_, _) -> action.run(), clock);
+    }
   }
 
   void beginPause() {

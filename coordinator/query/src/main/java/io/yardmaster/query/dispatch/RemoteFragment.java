@@ -94,7 +94,8 @@ final class RemoteFragment {
   }
 
   /**
-   * Runs {@code startAction} once the permit is granted, unless the fragment is cancelled first.
+   * Runs {@code startAction} once the permit is granted or rejected, unless the fragment is
+   * cancelled first.
    */
   void runWhenGranted(Permit requestedPermit, Runnable startAction) {
     permit.runWhenGranted(
@@ -106,6 +107,10 @@ final class RemoteFragment {
                     startAction.run();
                   }
                 }));
+  }
+
+  void releasePermit() {
+    permit.release();
   }
 
   /** Starts a fragment whose single stream the coordinator reads. */

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * <p>This is a one-pass approximation of greedy set cover, linear in the number of replicas.
  *
  * <p>All coordinators prefer the same replica of a tablet, so that the nodes' page caches hold its
- * rows once, and not once for each replica. Only the reads of tiny tablets are spread at random.
+ * rows once, and not once for each replica. Only the reads of tiny tablets are spread at random. A
+ * node without a free permit gets a tablet only if the other replicas have longer queues.
  */
 final class ReplicaSelector {
   /** About 5 ms of scanning, which is 20 times the cost of a call. */
@@ -38,6 +39,7 @@ final class ReplicaSelector {
 
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.<Candidate, Rank>comparing(candidate -> candidate.rank)
+          .thenComparingInt(candidate -> candidate.queuePosition)
           .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
           .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
           .thenComparingInt(candidate -> -candidate.unassignedTabletCount)
@@ -46,6 +48,7 @@ final class ReplicaSelector {
 
   private static final class Candidate {
     final Rank rank;
+    final int queuePosition;
     final int tieBreaker;
     final List<TabletScan> assignedTablets = new ArrayList<>();
     long assignedRowCount;
@@ -54,8 +57,9 @@ final class ReplicaSelector {
     /** For the tablet that is being assigned; 0 is its preferred replica. */
     int affinityIndex;
 
-    Candidate(Rank rank, int tieBreaker) {
+    Candidate(Rank rank, int queuePosition, int tieBreaker) {
       this.rank = rank;
+      this.queuePosition = queuePosition;
       this.tieBreaker = tieBreaker;
     }
   }
@@ -71,7 +75,7 @@ final class ReplicaSelector {
   /** Assigns each tablet to exactly one node, or throws {@code REPLICA_UNAVAILABLE}. */
   List<NodeScan> assignTablets(
       List<TabletScan> tablets, DispatchContext context, LongSet excludedNodeIds) {
-    Long2ObjectMap<Candidate> candidates = listCandidates(tablets);
+    Long2ObjectMap<Candidate> candidates = listCandidates(tablets, context);
     for (TabletScan tablet : tablets) {
       TabletLayout layout = tablet.getLayout();
       long rowCount = tablet.partitionScan().estimateRowsPerTablet();
@@ -102,6 +106,7 @@ final class ReplicaSelector {
       }
       if (preferred != null
           && preferred.rank == best.rank
+          && preferred.queuePosition == best.queuePosition
           && preferred.assignedRowCount - best.assignedRowCount
               < Math.max(rowCount, TARGET_ROWS_PER_NODE)) {
         best = preferred;
@@ -169,7 +174,8 @@ final class ReplicaSelector {
         position + HashCommon.mix(tablet.getPartitionId()), endSlot - firstReplicaIndex);
   }
 
-  private Long2ObjectMap<Candidate> listCandidates(List<TabletScan> tablets) {
+  private Long2ObjectMap<Candidate> listCandidates(
+      List<TabletScan> tablets, DispatchContext context) {
     Long2ObjectMap<Candidate> candidates =
         new Long2ObjectOpenHashMap<>(Math.min(3 * tablets.size(), 256));
     for (TabletScan tablet : tablets) {
@@ -179,7 +185,11 @@ final class ReplicaSelector {
           slot++) {
         candidates.computeIfAbsent(
                 layout.getNodeId(slot),
-                (long nodeId) -> new Candidate(responsiveness.getRank(nodeId), random.nextInt()))
+                (long nodeId) ->
+                    new Candidate(
+                        responsiveness.getRank(nodeId),
+                        context.getQueuePosition(nodeId),
+                        random.nextInt()))
             .unassignedTabletCount++;
       }
     }

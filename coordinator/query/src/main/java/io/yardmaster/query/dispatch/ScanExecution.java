@@ -68,12 +68,16 @@ final class ScanExecution {
     finishIfAnswered();
   }
 
-  /** A paced stage queues one fragment at a time, so that stages take turns. */
+  /**
+   * A paced stage queues one fragment at a time, so that stages take turns. That fragment also
+   * starts after the queue's timeout, because nodes keep the query's versions only for a limited
+   * time.
+   */
   private void startRoots() {
     Supplier<Permit> permits = group.getContext().fragmentPermits();
     if (permits == null || services.eventLoop().nanoTime() - pacingDeadlineNanos > 0) {
       while (startedRootCount < rootAttempts.size()) {
-        rootAttempts.get(startedRootCount++).start();
+        rootAttempts.get(startedRootCount++).startWithNodePermit();
       }
     } else if (startedRootCount < rootAttempts.size()) {
       Attempt next = rootAttempts.get(startedRootCount);
@@ -148,8 +152,31 @@ final class ScanExecution {
       this.excludedNodeIds = excludedNodeIds;
     }
 
+    /** The wait for the permit counts as latency, so a fragment is also hedged in its queue. */
+    void startWithNodePermit() {
+      NodePermits permits = group.getContext().nodePermits();
+      if (permits == null) {
+        start();
+        return;
+      }
+      startNanos = services.eventLoop().nanoTime();
+      Permit permit = permits.requestPermit(fragment.getScan().nodeId());
+      fragment.runWhenGranted(
+          permit,
+          () -> {
+            if (!permit.isGranted()) {
+              throw YardmasterException.from(permit.getGrant().exceptionNow());
+            }
+            sendFragment();
+          });
+    }
+
     void start() {
       startNanos = services.eventLoop().nanoTime();
+      sendFragment();
+    }
+
+    private void sendFragment() {
       fragment.setFailureHandler(this::handleFailure);
       fragment.startForCoordinator(
           stage.planFactory().createPlan(fragment.getScan(), List.of()),
@@ -173,6 +200,9 @@ final class ScanExecution {
     }
 
     private void handleFirstPage(Page page) {
+      if (group.getContext().nodePermits() != null) {
+        fragment.releasePermit(); // Little of its scan remains, and that waits for the client.
+      }
       services.hedgePolicy().recordLatency(getAgeNanos());
       cancelReplacements();
       complete(List.of(new OpenStream(fragment, page)));

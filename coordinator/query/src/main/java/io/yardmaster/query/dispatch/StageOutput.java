@@ -6,6 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.OperatorStatistics;
 import io.yardmaster.protocol.Page;
+import io.yardmaster.resultcache.store.ScanStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -33,6 +34,7 @@ public final class StageOutput implements AutoCloseable {
   private int unfinishedStreamCount;
   private boolean hasAllStreams;
   private boolean hasPausedStream;
+  private volatile boolean isFinished;
   private volatile long incomingBytes;
   private volatile int fragmentsPerNode = 1;
 
@@ -68,6 +70,24 @@ public final class StageOutput implements AutoCloseable {
   /** Returns the operator statistics of each finished fragment. */
   public List<FragmentStatistics> getStatistics() {
     return List.copyOf(statistics);
+  }
+
+  /** Returns whether {@link #getStatistics} has every fragment. */
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Returns what the finished fragments have cost their nodes. */
+  public ScanStatistics sumStatistics() {
+    long scannedRowCount = 0;
+    long nodeNanos = 0;
+    for (FragmentStatistics fragment : statistics) {
+      for (OperatorStatistics operator : fragment.operators()) {
+        scannedRowCount += operator.getScannedRowCount();
+        nodeNanos += operator.getElapsedNanos();
+      }
+    }
+    return new ScanStatistics(scannedRowCount, nodeNanos);
   }
 
   /** Cancels the unfinished fragments. No fetch may follow. */
@@ -108,13 +128,14 @@ public final class StageOutput implements AutoCloseable {
 
   /** Wakes the reader only at the end or for a paused stream: a small stage costs one wake-up. */
   private void completeFetch() {
+    isFinished = hasAllStreams && unfinishedStreamCount == 0;
     CompletableFuture<List<ColumnBatch>> fetch = pendingFetch;
     if (fetch == null) {
       return;
     }
     if (failure != null) {
       fetch.completeExceptionally(failure);
-    } else if (hasPausedStream || (hasAllStreams && unfinishedStreamCount == 0)) {
+    } else if (hasPausedStream || isFinished) {
       fetch.complete(takeBatches());
       pendingFetch = null;
     }

@@ -26,6 +26,7 @@ import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryMemory;
 import io.yardmaster.query.resource.QueryServices;
+import io.yardmaster.query.resource.ScanHistory;
 import io.yardmaster.rpc.StorageClient;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -68,6 +69,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             eventLoop,
             newestImage,
             new ScanPruner(),
+            new PlanHistory(),
             new DistributionLimits(
                 settings.get(QuerySettings.SHUFFLE_WIDTH),
                 settings.get(QuerySettings.MAX_BROADCAST_BYTES)),
@@ -77,6 +79,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 admission,
                 new QueryMemory(admission),
                 dispatcher,
+                new ScanHistory(),
                 InterruptibleFunctions.COMPILER,
                 settings.get(QuerySettings.LARGE_TABLET_COUNT),
                 settings.get(QuerySettings.LARGE_ROW_COUNT)),

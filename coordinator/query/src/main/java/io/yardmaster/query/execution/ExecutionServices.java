@@ -20,6 +20,7 @@ record ExecutionServices(
     EventLoop clock,
     Supplier<MetadataImage> newestImage,
     ScanPruner pruner,
+    PlanHistory planHistory,
     DistributionLimits distributionLimits,
     long maxGatherBytes,
     long resultBufferBytes,

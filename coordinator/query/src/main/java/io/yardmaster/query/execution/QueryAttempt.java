@@ -92,7 +92,7 @@ final class QueryAttempt implements AutoCloseable {
   public void close() {
     operators.forEach(Operator::close);
     sharedRows.values().forEach(SharedRows::close);
-    resources.releaseMemory();
+    resources.close();
   }
 
   private @Nullable Batch computeBatch() {

@@ -17,6 +17,7 @@ import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
+import io.yardmaster.query.plan.PlanShape;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.query.resource.QueryPermit;
@@ -43,7 +44,8 @@ final class RunningQuery implements QueryResult {
   private final RequestControl control;
   private final QueryPermit permit;
   private final RetryPolicy retryPolicy;
-  private final SizeFeedback feedback = new SizeFeedback();
+  private final PlanHistory.Expectation expectation;
+  private final SizeFeedback feedback;
   private final PlanCost cost;
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
@@ -61,6 +63,11 @@ final class RunningQuery implements QueryResult {
     this.retryPolicy = new RetryPolicy(control, admission.getMemory(MemoryShare.QUERIES));
     this.cost = PlanCost.estimate(plan, image.catalog());
     this.dispatchContext = createDispatchContext(image);
+    this.expectation = services.planHistory().getExpectation(PlanShape.computeHash(plan));
+    this.feedback = SizeFeedback.fromLargeIndexes(plan, expectation.largeOperatorIndexes());
+    if (expectation.isLongComputation()) {
+      control.markLongComputation();
+    }
   }
 
   @Override
@@ -131,7 +138,13 @@ final class RunningQuery implements QueryResult {
           services.createPhysicalPlan(plan, dispatchContext.image(), feedback);
       AttemptResources resources =
           new AttemptResources(
-              services.shared(), physicalPlan, options, dispatchContext, control, permit);
+              services.shared(),
+              physicalPlan,
+              options,
+              dispatchContext,
+              control,
+              permit,
+              expectation.isLongComputation());
       QueryAttempt current =
           new QueryAttempt(
               services,
@@ -143,6 +156,9 @@ final class RunningQuery implements QueryResult {
       attempt = current;
       try {
         current.fillBuffer();
+        services
+            .planHistory()
+            .recordRun(expectation, control.getComputeNanos(), feedback.listLargeIndexes(plan));
         return current;
       } catch (RuntimeException e) {
         current.close();

@@ -19,6 +19,7 @@ import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.resource.AttemptResources;
+import io.yardmaster.query.resource.ScanHistory;
 import io.yardmaster.query.view.StageViews;
 import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.view.ViewLookup;
@@ -46,6 +47,10 @@ final class StageLauncher {
   private final IdentityHashMap<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows =
       new IdentityHashMap<>(2);
   private long totalBroadcastBytes;
+
+  /** A stage of the plan, with its history and the counter of its rows. */
+  private record StageContext(
+      FragmentTemplate template, ScanHistory.@Nullable Profile history, GatheredBytes bytes) {}
 
   StageLauncher(
       AttemptResources resources,
@@ -89,19 +94,22 @@ final class StageLauncher {
             });
     CacheMode mode = CacheMode.selectMode(template, cacheReaders != null, isHeavy);
     profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
+    StageContext context =
+        new StageContext(template, resources.getScanHistory().findProfile(template), bytes);
     if (mode instanceof CacheMode.Uncached) {
-      return scanStage(template, bytes);
+      return scanStage(context);
     }
     if (mode instanceof CacheMode.SingleVersion && LookUpCache.isLookUp(template)) {
-      return lookUpCache.openRows(template, () -> scanStage(template, bytes), sources::add);
+      return lookUpCache.openRows(template, () -> scanStage(context), sources::add);
     }
     CachedStage stage =
         new CachedStage(
             requireNonNull(cacheReaders).get(),
             template,
             mode instanceof CacheMode.Incremental(StageViews views) ? views : null,
+            ScanHistory.getRate(context.history()),
             resources,
-            createCaller(template, bytes, stateMerge));
+            createCaller(context, stateMerge));
     Operator rows = stage.openRows();
     sources.addAll(stage.countSources());
     return rows;
@@ -113,10 +121,11 @@ final class StageLauncher {
         && isUnorderedLimit(template.getRoot());
   }
 
-  private Operator scanStage(FragmentTemplate template, GatheredBytes bytes) {
+  private Operator scanStage(StageContext context) {
+    FragmentTemplate template = context.template();
     return isPreview(template)
-        ? openInGrowingSteps(template, bytes)
-        : startProfiled(template, template.createStage(Output.getDefaultInstance()), bytes);
+        ? openInGrowingSteps(context)
+        : startProfiled(context, template.createStage(Output.getDefaultInstance()));
   }
 
   private static boolean isUnorderedLimit(PhysicalPlan node) {
@@ -131,17 +140,16 @@ final class StageLauncher {
             .selectPartitions();
   }
 
-  private CachedStage.Caller createCaller(
-      FragmentTemplate template, GatheredBytes bytes, @Nullable StateMerge stateMerge) {
+  private CachedStage.Caller createCaller(StageContext context, @Nullable StateMerge stateMerge) {
     return new CachedStage.Caller() {
       @Override
       public Operator scanPartitions(List<PartitionScan> partitions) {
-        return startProfiled(template, template.createScanStage(partitions), bytes);
+        return startProfiled(context, context.template().createScanStage(partitions));
       }
 
       @Override
       public void addCachedBytes(long byteCount) {
-        bytes.addCachedBytes(byteCount);
+        context.bytes().addCachedBytes(byteCount);
       }
 
       @Override
@@ -153,7 +161,8 @@ final class StageLauncher {
   }
 
   /** A preview of a table, with LIMIT and no ORDER BY, mostly needs only the first partition. */
-  private Operator openInGrowingSteps(FragmentTemplate template, GatheredBytes bytes) {
+  private Operator openInGrowingSteps(StageContext context) {
+    FragmentTemplate template = context.template();
     List<PartitionScan> partitions = template.getPartitions();
     List<Operator> steps = new ArrayList<>();
     for (int start = 0; start < partitions.size(); start = start * LIMIT_STEP_GROWTH + 1) {
@@ -161,19 +170,22 @@ final class StageLauncher {
       Stage stage = template.createScanStage(partitions.subList(start, end));
       steps.add(
           new GatherOperator(
-              template.getTypes(), () -> startProfiled(template, stage, bytes), retryPolicy));
+              template.getTypes(), () -> startProfiled(context, stage), retryPolicy));
     }
     return new UnionAllOperator(template.getTypes(), steps);
   }
 
-  private Operator startProfiled(FragmentTemplate template, Stage stage, GatheredBytes bytes) {
-    StageOutput output = resources.startStage(stage);
+  private Operator startProfiled(StageContext context, Stage stage) {
+    FragmentTemplate template = context.template();
+    StageOutput output = resources.startStage(stage, context.history());
     profile.addStage(template.getPhysicalNodes(), output);
     // The fragments of one node repeat its groups, which is no reason for a shuffle.
     boolean hasGroups =
         template.getRoot() instanceof PhysicalPlan.Operation(LogicalPlan.Aggregate _, _);
-    return bytes.countBatches(
-        resources.createReader(output, template.getTypes()),
-        hasGroups ? output::getFragmentsPerNode : () -> 1);
+    return context
+        .bytes()
+        .countBatches(
+            resources.createReader(output, template.getTypes()),
+            hasGroups ? output::getFragmentsPerNode : () -> 1);
   }
 }

@@ -1,11 +1,15 @@
 package io.yardmaster.query.plan;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.Traverser;
 import io.yardmaster.planner.plan.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The operators of one query's plan that an execution found to be large.
@@ -18,6 +22,31 @@ public final class SizeFeedback {
       Collections.newSetFromMap(new IdentityHashMap<>(2));
 
   private final List<LogicalPlan> eagerAggregates = new ArrayList<>();
+
+  /** Returns the feedback of an earlier plan of the same shape; see {@link #listLargeIndexes}. */
+  public static SizeFeedback fromLargeIndexes(LogicalPlan plan, Set<Integer> largeIndexes) {
+    SizeFeedback feedback = new SizeFeedback();
+    if (!largeIndexes.isEmpty()) {
+      List<LogicalPlan> operators = listOperators(plan);
+      largeIndexes.stream()
+          .filter(index -> index < operators.size())
+          .map(operators::get)
+          .forEach(feedback::markLarge);
+    }
+    return feedback;
+  }
+
+  /** Returns the positions of the large operators in a pre-order traversal of {@code plan}. */
+  public ImmutableSet<Integer> listLargeIndexes(LogicalPlan plan) {
+    if (largeOperators.isEmpty()) {
+      return ImmutableSet.of();
+    }
+    List<LogicalPlan> operators = listOperators(plan);
+    return ImmutableSet.copyOf(
+        IntStream.range(0, operators.size())
+            .filter(index -> isLarge(operators.get(index)))
+            .iterator());
+  }
 
   /**
    * Rules out the aggregations below joins and percentiles that the last plan had, and returns
@@ -38,5 +67,9 @@ public final class SizeFeedback {
 
   public boolean isLarge(LogicalPlan operator) {
     return largeOperators.contains(operator);
+  }
+
+  private static List<LogicalPlan> listOperators(LogicalPlan plan) {
+    return ImmutableList.copyOf(Traverser.forTree(LogicalPlan::getInputs).depthFirstPreOrder(plan));
   }
 }

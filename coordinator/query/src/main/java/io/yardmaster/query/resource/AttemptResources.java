@@ -1,5 +1,7 @@
 package io.yardmaster.query.resource;
 
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.NodeQueues;
 import io.yardmaster.admission.RejectedException;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.admission.ResourceGroup;
@@ -10,16 +12,19 @@ import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.dispatch.DispatchContext;
+import io.yardmaster.query.dispatch.NodePermits;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.spill.WorkspaceContext;
+import io.yardmaster.resultcache.store.ScanRate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the operators of one attempt their memory and their stages, each once the query has the
@@ -33,12 +38,26 @@ public final class AttemptResources {
    */
   private static final int MAX_EXPORT_POLL_COUNT = 180;
 
+  /** A query that has computed for this long queues before it goes on. */
+  private static final long MAX_UNQUEUED_COMPUTE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /**
+   * The same if its earlier runs were long. A run that the cache now makes short does not queue.
+   */
+  private static final long MAX_UNQUEUED_COMPUTE_NANOS_OF_LONG_PLAN =
+      Duration.ofMillis(5).toNanos();
+
+  private record SentScan(
+      ScanHistory.Profile profile, List<PartitionScan> scans, StageOutput output) {}
+
   private final QueryServices services;
   private final RequestControl control;
   private final QueryPermit permit;
   private final ScanClassifier classifier;
   private final QueryMemory.Account memory;
   private final LocalOperatorFactory operatorFactory;
+  private final long maxUnqueuedComputeNanos;
+  private final List<SentScan> sentScans = new ArrayList<>(2);
   private volatile DispatchContext dispatch;
   private boolean canRestart = true;
   private boolean hasDecodedCachedRows;
@@ -49,8 +68,13 @@ public final class AttemptResources {
       QueryOptions options,
       DispatchContext dispatch,
       RequestControl control,
-      QueryPermit permit) {
+      QueryPermit permit,
+      boolean expectsLongComputation) {
     this.services = services;
+    this.maxUnqueuedComputeNanos =
+        expectsLongComputation
+            ? MAX_UNQUEUED_COMPUTE_NANOS_OF_LONG_PLAN
+            : MAX_UNQUEUED_COMPUTE_NANOS;
     this.dispatch = dispatch;
     this.control = control;
     this.permit = permit;
@@ -85,18 +109,28 @@ public final class AttemptResources {
     return operatorFactory;
   }
 
+  public ScanHistory getScanHistory() {
+    return services.scanHistory();
+  }
+
   /**
    * Waits until the query may send {@code scans}, after which {@link #startStage} does not wait for
    * any part of them. Call it before taking on work for which other queries will wait.
    */
-  public void admitScans(List<PartitionScan> scans) {
-    ResourceGroup group = scans.isEmpty() ? null : classifier.classifyScans(scans);
+  public void admitScans(List<PartitionScan> scans, ScanRate rate) {
+    if (scans.isEmpty()) {
+      return;
+    }
+    ScanClass scanClass = classifier.classifyScans(scans, rate);
+    ResourceGroup group = scanClass.getGroup();
     if (group != null) {
       enterGroup(group);
-      if (group != ResourceGroup.SMALL_QUERIES) {
-        dispatch =
-            dispatch.withPacing(() -> control.requestPermit(ResourceGroup.PACED_FRAGMENTS, 1));
-      }
+      dispatch = dispatch.withPacing(() -> control.requestPermit(ResourceGroup.PACED_FRAGMENTS, 1));
+    } else if (dispatch.fragmentPermits() == null) {
+      Admission admission = services.admission();
+      NodeQueues queues =
+          scanClass == ScanClass.POINT ? admission.getPointQueues() : admission.getSmallQueues();
+      dispatch = dispatch.withNodePermits(new NodePermits(queues, control.getUser()));
     }
     if (group == ResourceGroup.EXPORTS) {
       awaitExportMemory();
@@ -104,11 +138,16 @@ public final class AttemptResources {
   }
 
   /** Sends the fragments of {@code stage}, once the query has the permit for its scans. */
-  public StageOutput startStage(Stage stage) {
+  public StageOutput startStage(Stage stage, ScanHistory.@Nullable Profile profile) {
     List<PartitionScan> scans = listScans(stage);
-    admitScans(scans);
-    classifier.addSentScans(scans);
-    return services.dispatcher().startStage(stage, dispatch);
+    ScanRate rate = ScanHistory.getRate(profile);
+    admitScans(scans, rate);
+    classifier.addSentScans(scans, rate);
+    StageOutput output = services.dispatcher().startStage(stage, dispatch);
+    if (profile != null) {
+      sentScans.add(new SentScan(profile, scans, output));
+    }
+    return output;
   }
 
   public Operator createReader(StageOutput output, List<DataType> types) {
@@ -124,6 +163,8 @@ public final class AttemptResources {
     control.checkRunning();
     if (canRestart && memory.isMemoryIntensive()) {
       enterGroup(ResourceGroup.MEMORY_INTENSIVE_QUERIES);
+    } else if (canRestart && control.getComputeNanos() > maxUnqueuedComputeNanos) {
+      enterGroup(ResourceGroup.CPU_INTENSIVE_QUERIES);
     }
     memory.reportUsage();
   }
@@ -173,8 +214,15 @@ public final class AttemptResources {
     }
   }
 
-  public void releaseMemory() {
+  /** Releases the memory, and records what the finished scans have cost. Idempotent. */
+  public void close() {
     memory.release();
+    for (SentScan sent : sentScans) {
+      if (sent.output().isFinished()) {
+        sent.profile().recordScan(sent.scans(), sent.output().sumStatistics());
+      }
+    }
+    sentScans.clear();
   }
 
   private void awaitExportMemory() {

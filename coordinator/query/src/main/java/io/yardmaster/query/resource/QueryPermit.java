@@ -25,7 +25,7 @@ public final class QueryPermit {
   /** A permit also admits the work of the groups before its own. */
   private static final ImmutableList<ResourceGroup> GROUPS =
       ImmutableList.of(
-          ResourceGroup.SMALL_QUERIES,
+          ResourceGroup.CPU_INTENSIVE_QUERIES,
           ResourceGroup.MEDIUM_QUERIES,
           ResourceGroup.LARGE_QUERIES,
           ResourceGroup.EXPORTS,
@@ -58,7 +58,7 @@ public final class QueryPermit {
       return true;
     }
     release();
-    permit = control.requestPermit(requiredGroup, 1);
+    permit = control.requestPermitWithinDeadline(requiredGroup);
     group = requiredGroup;
     return permit.isGranted();
   }
@@ -73,7 +73,7 @@ public final class QueryPermit {
 
   /** Declares that the client has a batch, and that the query pauses until it asks for the next. */
   public void beginClientWait() {
-    if (group == ResourceGroup.SMALL_QUERIES || group == ResourceGroup.MEDIUM_QUERIES) {
+    if (group == ResourceGroup.CPU_INTENSIVE_QUERIES || group == ResourceGroup.MEDIUM_QUERIES) {
       release(); // Little of its scan remains, and dashboards must not wait for its client.
     } else if (permit != null) {
       clientWaitStartNanos = clock.nanoTime();

@@ -9,6 +9,7 @@ public record QueryServices(
     Admission admission,
     QueryMemory memory,
     StageDispatcher dispatcher,
+    ScanHistory scanHistory,
     ExpressionCompiler compiler,
     int largeTabletCount,
     long largeRowCount) {}

@@ -1,21 +1,25 @@
 package io.yardmaster.query.resource;
 
 import com.google.common.collect.Iterables;
-import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.resultcache.store.ScanRate;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the resource group of one attempt from the scans that it sends to storage nodes. What the
+ * Chooses the class of one attempt from the rows that its scans are expected to read. What the
  * result cache answers is never sent, and so does not count.
  */
 final class ScanClassifier {
+  private static final long MAX_POINT_ROW_COUNT = 10_000;
+
   /** Scanning this many rows takes a node about 5 ms. */
-  private static final long MAX_POINT_QUERY_ROW_COUNT = 100_000;
+  private static final long MAX_SMALL_TABLET_ROW_COUNT = 100_000;
+
+  /** A row with costlier expressions counts as several. Busy nodes stay below this time. */
+  private static final double MAX_ORDINARY_NANOS_PER_ROW = 1_000;
 
   private static final long MIN_EXPORT_ROW_COUNT = 100_000;
 
@@ -36,32 +40,50 @@ final class ScanClassifier {
     this.largeRowCount = largeRowCount;
   }
 
-  /** Returns the group for {@code scans} and those sent before, or null for a point query. */
-  @Nullable ResourceGroup classifyScans(List<PartitionScan> scans) {
+  /** Returns the class of {@code scans} together with those sent before. */
+  ScanClass classifyScans(List<PartitionScan> scans, ScanRate rate) {
     int tabletCount = sentTabletCount + PartitionScan.countTablets(scans);
-    long rowCount = sentRowCount + PartitionScan.estimateRowCount(scans);
-    boolean isSmallScan = tabletCount <= 1 && rowCount <= MAX_POINT_QUERY_ROW_COUNT;
-    if (isSmallScan || (tabletCount == 1 && scans.getFirst().hasEquality())) {
-      boolean readsFewRows = isSmallScan || scans.getFirst().hasPrunedBuckets();
-      return readsFewRows && !hasJoin(plan, _ -> true) ? null : ResourceGroup.SMALL_QUERIES;
+    long rowCount = sentRowCount + estimateCostInRows(scans, rate);
+    if (tabletCount > largeTabletCount) {
+      return classifyLargeScan();
+    }
+    boolean hasExchange = containsNode(plan, PhysicalPlan.Exchange.class::isInstance);
+    // Such a join multiplies its inputs.
+    boolean isQuadratic = hasJoin(join -> join.keys().isEmpty());
+    if (rowCount <= Math.min(MAX_POINT_ROW_COUNT, largeRowCount) && !hasExchange && !isQuadratic) {
+      return ScanClass.POINT;
+    }
+    if (tabletCount == 1
+        && !hasExchange
+        && (rowCount <= MAX_SMALL_TABLET_ROW_COUNT || scans.getFirst().hasEquality())) {
+      return ScanClass.SMALL;
     }
     long resultRowCount = estimateMinResultRowCount(plan);
-    if (resultRowCount >= MIN_EXPORT_ROW_COUNT) {
-      return ResourceGroup.EXPORTS;
+    if (resultRowCount >= MIN_EXPORT_ROW_COUNT || rowCount > largeRowCount) {
+      return classifyLargeScan();
     }
-    if (tabletCount > largeTabletCount || rowCount > largeRowCount) {
-      return ResourceGroup.LARGE_QUERIES;
-    }
-    boolean isQuadratic = hasJoin(plan, join -> join.keys().isEmpty());
+    // The fragments of a shuffle wait for each other, and so cannot queue for their nodes.
     return (isQuadratic ? rowCount * rowCount : rowCount) > MAX_SMALL_ROW_COUNT
             || resultRowCount > MAX_SMALL_RESULT_ROW_COUNT
-        ? ResourceGroup.MEDIUM_QUERIES
-        : ResourceGroup.SMALL_QUERIES;
+            || hasExchange
+        ? ScanClass.MEDIUM
+        : ScanClass.SMALL;
   }
 
-  void addSentScans(List<PartitionScan> scans) {
+  void addSentScans(List<PartitionScan> scans, ScanRate rate) {
     sentTabletCount += PartitionScan.countTablets(scans);
-    sentRowCount += PartitionScan.estimateRowCount(scans);
+    sentRowCount += estimateCostInRows(scans, rate);
+  }
+
+  private ScanClass classifyLargeScan() {
+    return estimateMinResultRowCount(plan) >= MIN_EXPORT_ROW_COUNT
+        ? ScanClass.EXPORT
+        : ScanClass.LARGE;
+  }
+
+  private static long estimateCostInRows(List<PartitionScan> scans, ScanRate rate) {
+    long scannedRowCount = rate.estimateScannedRowCount(PartitionScan.estimateRowCount(scans));
+    return (long) (scannedRowCount * Math.max(1, rate.nanosPerRow() / MAX_ORDINARY_NANOS_PER_ROW));
   }
 
   /**
@@ -78,10 +100,16 @@ final class ScanClassifier {
     };
   }
 
-  /** A join can multiply few rows into any number. */
-  private static boolean hasJoin(PhysicalPlan plan, Predicate<LogicalPlan.Join> condition) {
-    return (plan instanceof PhysicalPlan.Operation(LogicalPlan.Join join, _)
-            && condition.test(join))
-        || Iterables.any(plan.getInputs(), input -> hasJoin(input, condition));
+  private boolean hasJoin(Predicate<LogicalPlan.Join> condition) {
+    return containsNode(
+        plan,
+        node ->
+            node instanceof PhysicalPlan.Operation(LogicalPlan.Join join, _)
+                && condition.test(join));
+  }
+
+  private static boolean containsNode(PhysicalPlan plan, Predicate<PhysicalPlan> condition) {
+    return condition.test(plan)
+        || Iterables.any(plan.getInputs(), input -> containsNode(input, condition));
   }
 }

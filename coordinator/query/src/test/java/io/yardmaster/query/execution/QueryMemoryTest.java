@@ -81,8 +81,9 @@ class QueryMemoryTest {
   }
 
   @Test
-  void returnsThePermitOfASmallQueryBeforeItsClientReads() {
+  void returnsThePermitOfAMediumQueryBeforeItsClientReads() {
     warehouse.loadRandomRows(events, 150, new Random(1));
+    warehouse.setRowCountStatistics(1_000);
 
     startLargeResult("slow");
 
@@ -90,7 +91,7 @@ class QueryMemoryTest {
             fixture
                 .meterRegistry
                 .get("yardmaster.admission.used")
-                .tag("resource", "small_queries")
+                .tag("resource", "medium_queries")
                 .gauge()
                 .value())
         .isZero();

@@ -2,6 +2,7 @@ package io.yardmaster.query.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -148,6 +149,10 @@ public final class ExecutorFixture {
     assertThat(meterRegistry.get("yardmaster.admission.used").gauges())
         .filteredOn(gauge -> !Objects.equals(gauge.getId().getTag("resource"), "result_cache"))
         .allMatch(gauge -> gauge.value() == 0);
+  }
+
+  public void waitUntilReadersEnd() {
+    readerThreads.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
   /** A reader that waits for a future parks with that future as its blocker. */

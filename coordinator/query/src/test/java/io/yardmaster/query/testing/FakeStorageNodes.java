@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -81,6 +82,8 @@ public final class FakeStorageNodes implements StorageClient {
   private final Set<Long> exhaustedNodeIds = ConcurrentHashMap.newKeySet();
   private volatile Predicate<Request> crashCondition = _ -> false;
   private volatile Predicate<Request> memoryLimitCondition = _ -> false;
+  private volatile Function<Plan, OperatorStatistics> costFunction =
+      _ -> OperatorStatistics.getDefaultInstance();
   private final Queue<Request> executeRequests = new ConcurrentLinkedQueue<>();
 
   public FakeStorageNodes(TestWarehouse warehouse, EventLoop eventLoop) {
@@ -109,6 +112,22 @@ public final class FakeStorageNodes implements StorageClient {
   /** Makes every node refuse the fragments that match with {@code MEMORY_LIMIT}. */
   public void setMemoryLimitCondition(Predicate<Request> condition) {
     memoryLimitCondition = condition;
+  }
+
+  /** Makes each fragment report the scanned rows and the time that {@code function} returns. */
+  public void setCostFunction(Function<Plan, OperatorStatistics> function) {
+    costFunction = function;
+  }
+
+  /** Returns the statistics of a fragment whose tablets each cost this much. */
+  public static OperatorStatistics createCost(
+      Plan plan, long rowsPerTablet, Duration timePerTablet) {
+    int tabletCount =
+        plan.getScanReplicasList().stream().mapToInt(ScanReplicas::getTabletIdsCount).sum();
+    return OperatorStatistics.newBuilder()
+        .setScannedRowCount(rowsPerTablet * tabletCount)
+        .setElapsedNanos(timePerTablet.toNanos() * tabletCount)
+        .build();
   }
 
   /** Returns the ExecuteFragment requests since the last call. */
@@ -265,7 +284,13 @@ public final class FakeStorageNodes implements StorageClient {
           }
         }
       }
-      return new Fragment(streams, execution.getStatistics());
+      List<OperatorStatistics> statistics = new ArrayList<>(execution.getStatistics());
+      statistics.set(
+          0,
+          statistics.getFirst().toBuilder()
+              .mergeFrom(costFunction.apply(request.getPlan()))
+              .build());
+      return new Fragment(streams, statistics);
     }
   }
 

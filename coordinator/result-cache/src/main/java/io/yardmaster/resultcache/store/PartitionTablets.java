@@ -11,8 +11,6 @@ import java.util.List;
 
 /** The tablets in {@code buckets} of a partition, at its visible version. */
 public record PartitionTablets(Partition partition, IntList buckets) {
-  /** Opening a tablet costs a node about as much as scanning this many rows. */
-  private static final long ROWS_PER_OPENED_TABLET = 500;
 
   /** A scan of up to this many rows keeps about one core of one node busy. */
   static final long ROWS_PER_STEP = 100_000;
@@ -28,7 +26,7 @@ public record PartitionTablets(Partition partition, IntList buckets) {
 
   /** Returns the cost of a scan. All costs in this package are in units of one scanned row. */
   long estimateScanCost() {
-    return (estimateRowsPerTablet() + ROWS_PER_OPENED_TABLET) * buckets.size();
+    return (estimateRowsPerTablet() + ScanRate.ROWS_PER_OPENED_TABLET) * buckets.size();
   }
 
   long estimateRowCount() {
