@@ -109,6 +109,8 @@ public enum Feature {
   /** A request for a command can have several steps. Replay does not see them as such. */
   COMMAND_STEPS(3),
 
+  /** A fetched delta says how long the nodes took to read it. */
+  DELTA_READ_COSTS(4),
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3);
 

@@ -92,7 +92,8 @@ public final class CachedStage {
     this.memory = resources.createReservation();
     for (PartitionScan scan : template.getPartitions()) {
       partitions.add(
-          new PartitionRead(scan, views == null ? List.of() : views.listCandidates(scan)));
+          new PartitionRead(
+              scan, scanRate, views == null ? List.of() : views.listCandidates(scan)));
     }
   }
 

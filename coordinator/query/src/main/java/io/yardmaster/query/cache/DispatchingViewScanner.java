@@ -91,6 +91,11 @@ public final class DispatchingViewScanner implements ViewScanner {
       }
 
       @Override
+      public long getNodeNanos() {
+        return output.sumStatistics().nodeNanos();
+      }
+
+      @Override
       public void close() {
         output.close();
       }

@@ -10,6 +10,7 @@ import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.EntryState;
 import io.yardmaster.resultcache.store.MaintainedDefinition;
 import io.yardmaster.resultcache.store.PartitionTablets;
+import io.yardmaster.resultcache.store.ScanRate;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import java.util.ArrayList;
@@ -30,9 +31,9 @@ final class PartitionRead {
   /** The values of {@link #read}, once they have been awaited. */
   @Nullable List<EntryState> states;
 
-  PartitionRead(PartitionScan scan, List<ViewLookup> candidates) {
+  PartitionRead(PartitionScan scan, ScanRate rate, List<ViewLookup> candidates) {
     this.scan = scan;
-    this.tablets = new PartitionTablets(scan.partition(), scan.buckets());
+    this.tablets = new PartitionTablets(scan.partition(), scan.buckets(), rate);
     this.candidates = candidates;
   }
 

@@ -10,6 +10,7 @@ import io.yardmaster.query.pruning.RangeFilter;
 import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.MaintainedDefinition;
+import io.yardmaster.resultcache.store.ScanRate;
 import io.yardmaster.resultcache.view.ValueRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,7 +67,9 @@ public final class RangePruner {
 
   private List<PartitionScan> applyFilter(RangeFilter filter, List<PartitionScan> partitions) {
     List<PartitionRead> reads =
-        partitions.stream().map(partition -> new PartitionRead(partition, List.of())).toList();
+        partitions.stream()
+            .map(partition -> new PartitionRead(partition, ScanRate.FULL_SCAN, List.of()))
+            .toList();
     List<PartitionScan> selected = new ArrayList<>();
     try (CacheReader reader = readers.get()) {
       startReads(reader, filter, reads);

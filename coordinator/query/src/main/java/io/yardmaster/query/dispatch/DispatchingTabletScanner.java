@@ -5,11 +5,11 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.OperatorStatistics;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.resultcache.delta.TabletScanner;
+import io.yardmaster.resultcache.store.ScanStatistics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
@@ -68,13 +68,10 @@ public record DispatchingTabletScanner(
         .thenCompose(
             fetched -> {
               if (fetched.isEmpty()) {
-                long scannedRowCount =
-                    output.getStatistics().stream()
-                        .flatMap(fragment -> fragment.operators().stream())
-                        .mapToLong(OperatorStatistics::getScannedRowCount)
-                        .sum();
+                ScanStatistics cost = output.sumStatistics();
                 return CompletableFuture.completedFuture(
-                    new TabletScanner.Result(batches, outputBytes, scannedRowCount));
+                    new TabletScanner.Result(
+                        batches, outputBytes, cost.scannedRowCount(), cost.nodeNanos()));
               }
 
               long totalBytes =

@@ -8,6 +8,7 @@ import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.plan.PlanShape;
 import io.yardmaster.query.pruning.PartitionScan;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -61,6 +62,14 @@ public final class FragmentTemplate implements Stage.PlanFactory {
 
   public List<PartitionScan> getPartitions() {
     return partitions;
+  }
+
+  /** Returns the {@link PlanShape} of a stage without an exchange. */
+  public long computeShape() {
+    return PlanShape.computeHash(
+        getRoot() instanceof PhysicalPlan.Operation root
+            ? root.operator()
+            : ((PhysicalPlan.TableScan) getRoot()).scan());
   }
 
   public boolean hasExchange() {

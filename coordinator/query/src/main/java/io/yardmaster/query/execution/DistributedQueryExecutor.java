@@ -14,6 +14,7 @@ import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
@@ -85,6 +86,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 settings.get(QuerySettings.LARGE_ROW_COUNT)),
             cacheBytes == 0 ? null : cacheFactory.startCache(dispatcher),
             new LookUpCache(admission.getMemory(MemoryShare.RESULT_CACHE), meterRegistry),
+            new ConstantTimes(eventLoop),
             meterRegistry.counter("yardmaster.query.restarts"));
   }
 

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
@@ -27,6 +28,7 @@ record ExecutionServices(
     QueryServices shared,
     @Nullable ResultCache resultCache,
     LookUpCache lookUpCache,
+    ConstantTimes constantTimes,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {
     return new Fragmenter(image, pruner, distributionLimits, feedback).createPhysicalPlan(plan);

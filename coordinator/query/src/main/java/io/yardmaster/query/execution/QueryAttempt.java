@@ -55,8 +55,7 @@ final class QueryAttempt implements AutoCloseable {
     this.retryPolicy = retryPolicy;
     this.resources = resources;
     this.launcher =
-        new StageLauncher(
-            resources, cacheReaders, services.lookUpCache(), isHeavy, retryPolicy, profile);
+        new StageLauncher(services, resources, cacheReaders, isHeavy, retryPolicy, profile);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.cache.CachedStage;
+import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.cache.RangePruner;
@@ -41,6 +42,7 @@ final class StageLauncher {
   private final AttemptResources resources;
   private final @Nullable Supplier<CacheReader> cacheReaders;
   private final LookUpCache lookUpCache;
+  private final ConstantTimes constantTimes;
   private final boolean isHeavy;
   private final RetryPolicy retryPolicy;
   private final ExecutionProfile profile;
@@ -53,15 +55,16 @@ final class StageLauncher {
       FragmentTemplate template, ScanHistory.@Nullable Profile history, GatheredBytes bytes) {}
 
   StageLauncher(
+      ExecutionServices services,
       AttemptResources resources,
       @Nullable Supplier<CacheReader> cacheReaders,
-      LookUpCache lookUpCache,
       boolean isHeavy,
       RetryPolicy retryPolicy,
       ExecutionProfile profile) {
     this.resources = resources;
     this.cacheReaders = cacheReaders;
-    this.lookUpCache = lookUpCache;
+    this.lookUpCache = services.lookUpCache();
+    this.constantTimes = services.constantTimes();
     this.isHeavy = isHeavy;
     this.retryPolicy = retryPolicy;
     this.profile = profile;
@@ -106,7 +109,10 @@ final class StageLauncher {
         new CachedStage(
             requireNonNull(cacheReaders).get(),
             template,
-            mode instanceof CacheMode.Incremental(StageViews views) ? views : null,
+            mode instanceof CacheMode.Incremental(StageViews views)
+                    && !hasVaryingTime(template, views)
+                ? views
+                : null,
             ScanHistory.getRate(context.history()),
             resources,
             createCaller(context, stateMerge));
@@ -119,6 +125,13 @@ final class StageLauncher {
     return !template.hasExchange()
         && template.getPartitions().size() > 1
         && isUnorderedLimit(template.getRoot());
+  }
+
+  private boolean hasVaryingTime(FragmentTemplate template, StageViews views) {
+    return views
+        .findEmbeddedTime()
+        .filter(time -> !constantTimes.isConstant(template, time))
+        .isPresent();
   }
 
   private Operator scanStage(StageContext context) {

@@ -61,11 +61,7 @@ public final class ScanHistory {
         || !(template.getPhysicalNodes().getFirst() instanceof PhysicalPlan.TableScan scan)) {
       return null;
     }
-    long shape =
-        PlanShape.computeHash(
-            template.getRoot() instanceof PhysicalPlan.Operation root
-                ? root.operator()
-                : scan.scan());
+    long shape = template.computeShape();
     KeyAccess access = KeyAccess.analyzeScan(scan);
     ScanRate assumed = access == KeyAccess.SELECTIVE_SEEK ? ScanRate.SEEK : ScanRate.FULL_SCAN;
     return new Profile(

@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * fragment has upper operators only if no group spans tablets. Not thread-safe.
  */
 public final class StageViews {
-  private static final int MAX_TOP_ROW_COUNT = 10_000;
 
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
 
@@ -216,8 +215,9 @@ public final class StageViews {
     if (sort.keys().isEmpty()) {
       return "it has LIMIT without ORDER BY";
     }
-    if (limit < 1 || limit > MAX_TOP_ROW_COUNT) {
-      return "OFFSET + LIMIT = %d is outside 1 to %d".formatted(limit, MAX_TOP_ROW_COUNT);
+    if (limit < 1 || limit > ViewPlanner.MAX_TOP_ROW_COUNT) {
+      return "OFFSET + LIMIT = %d is outside 1 to %d"
+          .formatted(limit, ViewPlanner.MAX_TOP_ROW_COUNT);
     }
     answerTypes = sort.types();
     planner = ViewPlanner.forTopRows(input, sort.keys(), (int) limit);

@@ -1,5 +1,6 @@
 package io.yardmaster.query.testing;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -9,10 +10,13 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
@@ -28,6 +32,8 @@ public final class FakeDeltaSource implements DeltaSource {
 
   private final TestWarehouse warehouse;
   private final AtomicInteger subscriptionCount = new AtomicInteger();
+  private final Map<Long, Long> readNanosByPartitionId = new ConcurrentHashMap<>();
+  private volatile Duration readTimePerVersion = Duration.ZERO;
   private volatile Mode mode = Mode.EXACT;
 
   FakeDeltaSource(TestWarehouse warehouse) {
@@ -36,6 +42,10 @@ public final class FakeDeltaSource implements DeltaSource {
 
   public void setMode(Mode newMode) {
     mode = newMode;
+  }
+
+  public void setReadTimePerVersion(Duration time) {
+    readTimePerVersion = time;
   }
 
   public int getSubscriptionCount() {
@@ -55,7 +65,14 @@ public final class FakeDeltaSource implements DeltaSource {
         LongStream.rangeClosed(fromVersion + 1, toVersion)
             .mapToObj(version -> createDelta(partitionId, version, columns))
             .toList();
+    readNanosByPartitionId.merge(
+        partitionId, deltas.size() * readTimePerVersion.toNanos(), Long::sum);
     return completedFuture(mode == Mode.GAP ? Optional.empty() : Optional.of(deltas));
+  }
+
+  @Override
+  public long takeReadNanos(long partitionId) {
+    return requireNonNullElse(readNanosByPartitionId.remove(partitionId), 0L);
   }
 
   @Override

@@ -10,6 +10,10 @@ import io.yardmaster.engine.vector.Batch;
  * @param added rows that a scan of {@code version} returns; an update is in both batches
  */
 public record Delta(long version, long txnId, Batch removed, Batch added) {
+  public long getRowCount() {
+    return (long) removed.getRowCount() + added.getRowCount();
+  }
+
   /** Returns the change from {@code version} back to the previous one. */
   public Delta invert() {
     return new Delta(version, txnId, /* removed= */ added, /* added= */ removed);

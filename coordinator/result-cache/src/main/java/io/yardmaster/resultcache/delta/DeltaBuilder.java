@@ -25,10 +25,7 @@ import org.slf4j.LoggerFactory;
 final class DeltaBuilder {
   private static final Logger logger = LoggerFactory.getLogger(DeltaBuilder.class);
 
-  /** The seeks for so many keys cost as much as a scan of 500 million rows. One group fits. */
-  private static final long MAX_ROW_COUNT = 524_288;
-
-  /** Beyond so many round trips to the nodes, a reader is better served by a scan. */
+  /** Beyond so many reads at once, a reader is better served by a scan. */
   private static final int MAX_READ_COUNT = 32;
 
   private final DeltaContext context;
@@ -56,28 +53,25 @@ final class DeltaBuilder {
   }
 
   private CompletableFuture<Void> buildMissingDeltas(DeltaRange range, ReadHints hints) {
-    CompletableFuture<Void> result = CompletableFuture.allOf();
     Table table = context.findTable(range.partitionId());
     List<VisibleWrite> writes = findWrites(range);
-    if (table == null
-        || writes.stream().mapToLong(write -> write.change().rowCount()).sum() > MAX_ROW_COUNT) {
-      return result;
+    List<List<VisibleWrite>> groups = table == null ? List.of() : groupWrites(table, writes);
+    if (table == null || groups.size() > MAX_READ_COUNT) {
+      return CompletableFuture.allOf();
     }
-
-    List<List<VisibleWrite>> groups = groupWrites(table, writes);
-    if (groups.size() <= MAX_READ_COUNT) {
-      for (List<VisibleWrite> group : groups) {
-        result = result.thenCompose(_ -> buildGroup(table, group, hints));
-      }
-    }
-    return result.exceptionally(
-        failure -> {
-          logger.info(
-              "Cannot read the changed rows of partitionId={}: {}",
-              range.partitionId(),
-              YardmasterException.from(failure).getMessage());
-          return null;
-        });
+    // Each group reads its own versions. However many keys it has, it costs at most one scan.
+    return CompletableFuture.allOf(
+            groups.stream()
+                .map(group -> buildGroup(table, group, hints))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(
+            failure -> {
+              logger.info(
+                  "Cannot read the changed rows of partitionId={}: {}",
+                  range.partitionId(),
+                  YardmasterException.from(failure).getMessage());
+              return null;
+            });
   }
 
   /** A read takes the later versions along, so that slow reads cannot fall ever further behind. */

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.delta;
 
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.resultcache.proto.EncodedDelta;
 import io.yardmaster.resultcache.proto.FetchDeltasReply;
 import io.yardmaster.resultcache.proto.FetchDeltasRequest;
@@ -111,12 +112,13 @@ final class DeltaFetcher {
         });
   }
 
-  private static EncodedDelta encodeDelta(StoredDelta delta) {
+  private EncodedDelta encodeDelta(StoredDelta delta) {
     return EncodedDelta.newBuilder()
         .setVersion(delta.version())
         .setTxnId(delta.txnId())
         .addAllColumns(delta.added().columns())
         .setHasAllColumns(delta.hasAllColumns())
+        .setReadNanos(context.getImage().supports(Feature.DELTA_READ_COSTS) ? delta.readNanos() : 0)
         .setRemoved(BatchCodec.encode(delta.removed().batch()))
         .setAdded(BatchCodec.encode(delta.added().batch()))
         .build();
@@ -128,6 +130,7 @@ final class DeltaFetcher {
         delta.getTxnId(),
         delta.getHasAllColumns(),
         ColumnRows.decode(delta.getColumnsList(), List.of(delta.getRemoved())),
-        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getAdded())));
+        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getAdded())),
+        delta.getReadNanos());
   }
 }

@@ -38,6 +38,12 @@ public interface DeltaSource {
   CompletableFuture<Optional<List<Delta>>> readDeltas(
       long partitionId, long fromVersion, long toVersion, List<Column> columns);
 
+  /**
+   * Returns this coordinator's share of the time that nodes have spent since the last call on
+   * reading the partition's replaced and deleted rows.
+   */
+  long takeReadNanos(long partitionId);
+
   /** Returns the transaction of a recent version, if it is still known. */
   OptionalLong findTxnId(long partitionId, long version);
 }

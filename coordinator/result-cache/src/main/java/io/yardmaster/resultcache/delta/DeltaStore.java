@@ -101,6 +101,14 @@ public final class DeltaStore implements DeltaSource {
   }
 
   @Override
+  public long takeReadNanos(long partitionId) {
+    long readNanos = logs.takeReadNanos(partitionId);
+    return readNanos == 0
+        ? 0
+        : readNanos / (1 + subscriptions.listSubscribedPeers(partitionId).size());
+  }
+
+  @Override
   public OptionalLong findTxnId(long partitionId, long version) {
     return logs.findTxnId(partitionId, version);
   }
@@ -147,6 +155,7 @@ public final class DeltaStore implements DeltaSource {
     context.loop().schedule(Subscriptions.RENEWAL_INTERVAL, this::runMaintenance);
     subscriptions.renewLeases();
     logs.removeExpiredEntries(subscriptions::hasSubscriber);
+    logs.removeUnusedCosts(subscriptions::hasLocalSubscriber);
     builder.removeUnusedHints(subscriptions::hasSubscriber);
     prefetcher.checkTimeouts(subscriptions::hasLocalSubscriber);
   }

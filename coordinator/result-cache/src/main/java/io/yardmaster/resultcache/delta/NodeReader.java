@@ -27,11 +27,14 @@ final class NodeReader {
   private static final int COPIES_PER_READ = 3;
 
   /** A node runs a fragment on one thread, so the seeks of a large load are split into several. */
-  private static final int KEYS_PER_SCAN = 1024;
+  private static final int KEYS_PER_SCAN = 256;
 
-  private static final int MAX_CONCURRENT_SCANS = 8;
+  private static final int MAX_CONCURRENT_SCANS = 48;
 
-  private record ScannedRows(Batch rows, long scannedRowCount) {}
+  /** Twice the usual time. It bounds the charge, since elapsed time includes waits for a core. */
+  private static final long MAX_NANOS_PER_ROW = 400;
+
+  private record ScannedRows(Batch rows, long scannedRowCount, long nodeNanos) {}
 
   private final DeltaContext context;
   private final TabletScanner scanner;
@@ -57,9 +60,10 @@ final class NodeReader {
         plan,
         result ->
             StoredDelta.ofImages(
-                deletion.change(),
-                ColumnRows.decode(plan.getColumns(), result.batches()),
-                ColumnRows.createEmpty(plan.getColumns())));
+                    deletion.change(),
+                    ColumnRows.decode(plan.getColumns(), result.batches()),
+                    ColumnRows.createEmpty(plan.getColumns()))
+                .withReadNanos(limitCharge(result.nodeNanos(), result.scannedRowCount())));
   }
 
   /** Returns the delta of each of {@code writes}, which are consecutive versions. */
@@ -81,19 +85,32 @@ final class NodeReader {
                       images.getColumns(),
                       images.getKeys(),
                       hints.getMinPrefixLength());
-              CompletableFuture<Batch> beforeRows = readKeys(before, plan, hints);
+              CompletableFuture<ScannedRows> beforeRows = readKeys(before, plan, hints);
               Executor executor = context.getRowExecutor(writtenBytes);
               return RowFolder.canFold(table)
-                  ? beforeRows.thenApplyAsync(images::foldWrites, executor)
+                  ? beforeRows.thenApplyAsync(
+                      read -> divideCost(images.foldWrites(read.rows()), read.nodeNanos()),
+                      executor)
                   : beforeRows.thenCombineAsync(
                       readKeys(writes.getLast().change().after(), plan, hints),
-                      images::matchImages,
+                      (first, last) ->
+                          divideCost(
+                              images.matchImages(first.rows(), last.rows()),
+                              first.nodeNanos() + last.nodeNanos()),
                       executor);
             })
         .whenComplete((_, _) -> imageMemory.release());
   }
 
-  private CompletableFuture<Batch> readKeys(
+  private static long limitCharge(long nodeNanos, long costRows) {
+    return Math.min(nodeNanos, MAX_NANOS_PER_ROW * costRows);
+  }
+
+  private static List<StoredDelta> divideCost(List<StoredDelta> deltas, long nodeNanos) {
+    return deltas.stream().map(delta -> delta.withReadNanos(nodeNanos / deltas.size())).toList();
+  }
+
+  private CompletableFuture<ScannedRows> readKeys(
       Partition partition, KeySeekPlan plan, ReadHints hints) {
     keyCounter.increment(plan.getKeyCount());
     IntList buckets = plan.getBuckets();
@@ -109,7 +126,8 @@ final class NodeReader {
                         result ->
                             new ScannedRows(
                                 ColumnRows.decode(plan.getColumns(), result.batches()).batch(),
-                                result.scannedRowCount())))
+                                result.scannedRowCount(),
+                                result.nodeNanos())))
             .toList();
 
     return CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new))
@@ -118,9 +136,18 @@ final class NodeReader {
               List<ScannedRows> parts = Lists.transform(scans, CompletableFuture::join);
               long scannedRowCount = parts.stream().mapToLong(ScannedRows::scannedRowCount).sum();
               hints.setMinPrefixLength(plan.chooseNextPrefixLength(scannedRowCount));
-              return ColumnRows.concatenate(
-                      plan.getColumns(), Lists.transform(parts, ScannedRows::rows))
-                  .batch();
+              long nodeNanos = parts.stream().mapToLong(ScannedRows::nodeNanos).sum();
+              return new ScannedRows(
+                  ColumnRows.concatenate(
+                          plan.getColumns(), Lists.transform(parts, ScannedRows::rows))
+                      .batch(),
+                  scannedRowCount,
+                  limitCharge(
+                      nodeNanos,
+                      scannedRowCount
+                          + Math.min(
+                              partition.rowCount(),
+                              KeySeekPlan.SEEK_COST_ROWS * plan.getKeyCount())));
             });
   }
 

@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.delta;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Collections2;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Reservation;
@@ -39,6 +41,7 @@ final class PartitionLogs {
   private final DeltaContext context;
   private final Reservation reservation;
   private final Map<Long, PartitionLog> logsByPartitionId = new ConcurrentHashMap<>();
+  private final Map<Long, Long> readNanosByPartitionId = new ConcurrentHashMap<>();
   private long retainedBytes;
   private long reservedBytes;
 
@@ -62,7 +65,19 @@ final class PartitionLogs {
 
   void addDeltas(long partitionId, List<StoredDelta> deltas) {
     deltas.forEach(getOrCreateLog(partitionId)::addDelta);
+    readNanosByPartitionId.merge(
+        partitionId, deltas.stream().mapToLong(StoredDelta::readNanos).sum(), Long::sum);
     updateReservation();
+  }
+
+  /** Returns the nodes' time for the deltas that were added since the last call. Thread-safe. */
+  long takeReadNanos(long partitionId) {
+    return requireNonNullElse(readNanosByPartitionId.remove(partitionId), 0L);
+  }
+
+  /** The reads that only peers needed are no charge for a later entry of this coordinator. */
+  void removeUnusedCosts(LongPredicate hasLocalSubscriber) {
+    readNanosByPartitionId.keySet().removeIf(partitionId -> !hasLocalSubscriber.test(partitionId));
   }
 
   void discardWrite(VisibleWrite write) {

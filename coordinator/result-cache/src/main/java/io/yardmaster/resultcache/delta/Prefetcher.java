@@ -34,6 +34,11 @@ final class Prefetcher {
   /** The reads of one partition, and the versions that became visible since the last one. */
   private static final class Reader {
     volatile long lastReadNanos;
+    long lastPrefetchNanos;
+
+    /** The cost of the prefetches since the last read, in scanned rows. */
+    long prefetchedCostRows;
+
     List<Column> columns = List.of();
     final List<VersionChange> unreadChanges = new ArrayList<>();
     long firstUnreadNanos;
@@ -100,8 +105,15 @@ final class Prefetcher {
     boolean isOverdue =
         context.loop().nanoTime() - reader.firstUnreadNanos > MAX_UNREAD_AGE.toNanos();
     boolean isLarge = last.after().rowCount() >= MIN_COST_ROWS;
-    if (changes.size() >= MAX_UNREAD_VERSIONS
-        || (isLarge && (seekCostRows >= MIN_COST_ROWS || isOverdue))) {
+    if (reader.lastReadNanos - reader.lastPrefetchNanos > 0) {
+      reader.prefetchedCostRows = 0;
+    }
+    // One pass over the partition reads any number of keys, so further seeks are better left to it.
+    boolean isCheap = reader.prefetchedCostRows + seekCostRows < last.after().rowCount();
+    if ((changes.size() >= MAX_UNREAD_VERSIONS && (isCheap || !isLarge))
+        || (isLarge && ((seekCostRows >= MIN_COST_ROWS && isCheap) || isOverdue))) {
+      reader.lastPrefetchNanos = context.loop().nanoTime();
+      reader.prefetchedCostRows += seekCostRows;
       loader.accept(
           new DeltaRange(
               last.partitionId(),

@@ -8,9 +8,16 @@ import java.util.List;
  * A {@link Delta} with the columns of all its readers.
  *
  * @param hasAllColumns whether every other column, even one that is added later, has its default
+ * @param readNanos this version's share of the time that nodes took to read the removed rows
  */
 record StoredDelta(
-    long version, long txnId, boolean hasAllColumns, ColumnRows removed, ColumnRows added) {
+    long version,
+    long txnId,
+    boolean hasAllColumns,
+    ColumnRows removed,
+    ColumnRows added,
+    long readNanos) {
+
   /** Returns the delta of rows that a DUPLICATE table appends. */
   static StoredDelta ofAppend(VersionChange change, ColumnRows rows) {
     return new StoredDelta(
@@ -18,12 +25,22 @@ record StoredDelta(
         change.txnId(),
         /* hasAllColumns= */ true,
         ColumnRows.createEmpty(rows.columns()),
-        rows);
+        rows,
+        /* readNanos= */ 0);
   }
 
   static StoredDelta ofImages(VersionChange change, ColumnRows removed, ColumnRows added) {
     return new StoredDelta(
-        change.version(), change.txnId(), /* hasAllColumns= */ false, removed, added);
+        change.version(),
+        change.txnId(),
+        /* hasAllColumns= */ false,
+        removed,
+        added,
+        /* readNanos= */ 0);
+  }
+
+  StoredDelta withReadNanos(long nanos) {
+    return new StoredDelta(version, txnId, hasAllColumns, removed, added, nanos);
   }
 
   boolean hasColumns(List<Column> columns) {

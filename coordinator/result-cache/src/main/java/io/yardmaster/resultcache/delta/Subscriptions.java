@@ -10,18 +10,18 @@ import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Which coordinators need the deltas of which partitions. Those of peers are leases, so a lost
  * message or a dead peer needs no other handling. Confined to the event loop, except for {@link
- * #subscribe}.
+ * #subscribe} and {@link #listSubscribedPeers}.
  */
 final class Subscriptions {
   static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ final class Subscriptions {
   private final Multiset<Long> localPartitionIds = ConcurrentHashMultiset.create();
 
   /** The time of the last renewal, by the peer's address and the partition id. */
-  private final Map<String, Map<Long, Long>> renewalNanosByPeer = new TreeMap<>();
+  private final Map<String, Map<Long, Long>> renewalNanosByPeer = new ConcurrentSkipListMap<>();
 
   private final List<Long> unannouncedPartitionIds = new ArrayList<>();
 
@@ -121,7 +121,8 @@ final class Subscriptions {
   private DeltaAcknowledgment addLeases(SubscribeRequest request) {
     Long nowNanos = context.loop().nanoTime();
     Map<Long, Long> leases =
-        renewalNanosByPeer.computeIfAbsent(request.getSubscriberAddress(), _ -> new HashMap<>());
+        renewalNanosByPeer.computeIfAbsent(
+            request.getSubscriberAddress(), _ -> new ConcurrentHashMap<>());
     request.getPartitionIdsList().forEach(partitionId -> leases.put(partitionId, nowNanos));
     return DeltaAcknowledgment.getDefaultInstance();
   }

@@ -21,8 +21,10 @@ public interface TabletScanner {
    * The output of all nodes.
    *
    * @param scannedRowCount the stored rows that they read, before folding and before predicates
+   * @param nodeNanos the elapsed time of their fragments
    */
-  record Result(List<ColumnBatch> batches, long outputBytes, long scannedRowCount) {}
+  record Result(
+      List<ColumnBatch> batches, long outputBytes, long scannedRowCount, long nodeNanos) {}
 
   /**
    * Reads the ascending {@code buckets} at the visible version of {@code partition}, which may be

@@ -22,6 +22,8 @@ final class BuildPolicy {
     BUILD,
     /** The view is worth its memory, but its misses have not yet cost as much as its build. */
     DEFER,
+    /** Its build has proved costly, and that of a more specific view may not be. */
+    TRY_NEXT,
     REJECT,
     /** The view has not occurred before, so no more specific one has either. */
     NEW
@@ -76,7 +78,7 @@ final class BuildPolicy {
       if (index == 0 && candidates.getFirst().getFirst() instanceof MaintainedDefinition) {
         metrics.recordMiss(findMissCause(candidates.getFirst(), tablets, decision), tablets);
       }
-      if (decision != Decision.REJECT) {
+      if (decision != Decision.REJECT && decision != Decision.TRY_NEXT) {
         return decision == Decision.BUILD ? OptionalInt.of(index) : OptionalInt.empty();
       }
     }
@@ -119,7 +121,10 @@ final class BuildPolicy {
         return switch (decision) {
           case BUILD -> entry.getMissCause();
           case NEW -> MissCause.NEW_PLAN;
-          case DEFER -> MissCause.NOT_WORTH_BUILD;
+          case DEFER, TRY_NEXT ->
+              entry.getAccount().wasMaintainedAtALoss()
+                  ? entry.getMissCause()
+                  : MissCause.NOT_WORTH_BUILD;
           case REJECT ->
               entry.getStatistics().isInBackoff(clock.nanoTime())
                   ? MissCause.FAILED_BUILD
@@ -151,12 +156,17 @@ final class BuildPolicy {
     long nowNanos = clock.nanoTime();
     EntryStatistics statistics = entry.getStatistics();
     statistics.recordMiss(tablets.estimateScanCost(), nowNanos);
+    CostAccount account = entry.getAccount();
+    account.recordMiss(tablets.estimateScanNanos());
     if (entry.canServe(tablets.getVersion())) {
       return Decision.BUILD;
     }
     long stateBytes = statistics.findStateBytes().orElse(sample.estimateStateBytes(tablets));
     if (statistics.isInBackoff(nowNanos) || !store.wouldRetain(entry, stateBytes, nowNanos)) {
       return Decision.REJECT;
+    }
+    if (!account.canAffordBuild()) {
+      return account.wasMaintainedAtALoss() ? Decision.DEFER : Decision.TRY_NEXT;
     }
     return statistics.getMissedCost() >= stateBytes * BUILD_COST_PER_BYTE
         ? Decision.BUILD

@@ -128,6 +128,11 @@ final class BuildQueue {
     }
 
     @Override
+    public long getNodeNanos() {
+      return scan.resultNow().getNodeNanos();
+    }
+
+    @Override
     public void close() {
       grant.cancel(false);
       var _ = scan.thenAccept(ViewScanner.Scan::close);

@@ -119,6 +119,7 @@ final class BuildScheduler {
                 listTablets(claims),
                 scanner,
                 1,
+                BuildMeter.createUnlimited(),
                 services,
                 services.executor()));
   }
@@ -155,12 +156,14 @@ final class BuildScheduler {
       List<PartitionTablets> partitions,
       ViewScanner scanner,
       long maxRunningStepCount,
+      BuildMeter meter,
       DoubleSupplier priority) {
     return new ViewScan(
         definition,
         partitions,
         queue.createQueuedScanner(scanner, priority),
         maxRunningStepCount,
+        meter,
         services,
         buildExecutor);
   }
@@ -176,7 +179,8 @@ final class BuildScheduler {
               copy.whenComplete(
                   (state, failure) -> {
                     if (failure == null) {
-                      fulfillClaim(claim, state, services.metrics().copiedBuilds);
+                      fulfillClaim(
+                          claim, state, /* spentNanos= */ 0, services.metrics().copiedBuilds);
                     } else {
                       logger.debug("Cannot copy the entry {}", claim.getEntry().getKey(), failure);
                       queueScan(List.of(claim), scanner);
@@ -220,6 +224,7 @@ final class BuildScheduler {
                     listTablets(claims),
                     scanner,
                     queue.getMaxStepCountPerBuild(),
+                    createMeter(claims.getFirst()),
                     priority))
             .whenComplete(
                 (_, _) -> {
@@ -228,6 +233,16 @@ final class BuildScheduler {
                     claim.abandon();
                   }
                 });
+  }
+
+  /**
+   * Only the build of a single partition has several steps. It is not stopped without a measured
+   * scan to compare it with, as after a restart, when every panel needs its build.
+   */
+  private static BuildMeter createMeter(CacheEntry.Claim claim) {
+    return claim.tablets.rate().isMeasured()
+        ? new BuildMeter(claim.getEntry().getAccount()::canContinueBuild)
+        : BuildMeter.createUnlimited();
   }
 
   private static long countRows(List<CacheEntry.Claim> claims) {
@@ -245,19 +260,30 @@ final class BuildScheduler {
     var _ = claims.getFirst().getState().thenRun(() -> scan.cancel(false));
     return scan.whenComplete(
         (states, failure) -> {
+          // Another single version costs no more than the scan that its query would send anyway.
+          long spentNanos =
+              claims.getFirst().definition instanceof MaintainedDefinition
+                  ? viewScan.getSpentNanos() / claims.size()
+                  : 0;
           for (CacheEntry.Claim claim : claims) {
             if (failure == null) {
               EntryState state = requireNonNull(states.get(claim.tablets.partition().id()));
-              fulfillClaim(claim, state, services.metrics().scannedBuilds);
+              fulfillClaim(claim, state, spentNanos, services.metrics().scannedBuilds);
+            } else if (failure instanceof BuildMeter.CostlyBuildException costly) {
+              services.metrics().deferredBuilds.increment();
+              claim.getEntry().getAccount().deferBuild(spentNanos, costly.projectedNanos);
+              claim.abandon();
             } else {
-              abandonClaim(claim, failure);
+              abandonClaim(claim, spentNanos, failure);
             }
           }
         });
   }
 
-  private void fulfillClaim(CacheEntry.Claim claim, EntryState state, Counter counter) {
+  private void fulfillClaim(
+      CacheEntry.Claim claim, EntryState state, long spentNanos, Counter counter) {
     counter.increment();
+    claim.getEntry().getAccount().finishBuild(spentNanos);
     policy.recordStateBytes(claim, state.getRetainedBytes());
     if (state.getRetainedBytes() > services.memory().getFreeAmount()) {
       store.evictEntriesFor(state.getRetainedBytes());
@@ -266,7 +292,7 @@ final class BuildScheduler {
     store.evictEntriesFor(0); // The new entry competes with the others.
   }
 
-  private void abandonClaim(CacheEntry.Claim claim, Throwable failure) {
+  private void abandonClaim(CacheEntry.Claim claim, long spentNanos, Throwable failure) {
     logger.debug("Cannot build the entry {}", claim.getEntry().getKey(), failure);
     services.metrics().failedBuilds.increment();
     EntryStatistics statistics = claim.getEntry().getStatistics();
@@ -278,6 +304,7 @@ final class BuildScheduler {
     } else if (!(failure instanceof CancellationException)
         && !TRANSIENT_ERRORS.contains(YardmasterException.from(failure).getCode())) {
       statistics.recordFailure(services.clock().nanoTime());
+      claim.getEntry().getAccount().failBuild(spentNanos);
     }
     claim.abandon();
   }

@@ -47,6 +47,9 @@ final class CacheEntry {
   /** The cost of applying one small delta. */
   private static final long COST_PER_DELTA = 50;
 
+  /** Bounds the charge for an advance, whose elapsed time may include a pause. */
+  private static final long MAX_ADVANCE_NANOS_PER_ROW = 5_000;
+
   private static final class Version {
     final CompletableFuture<Optional<EntryState>> state = new CompletableFuture<>();
     boolean isStored;
@@ -72,6 +75,7 @@ final class CacheEntry {
   private final EntryKey key;
   private final EntryServices services;
   private final EntryStatistics statistics;
+  private final CostAccount account = new CostAccount();
 
   // Guarded by this.
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
@@ -134,6 +138,10 @@ final class CacheEntry {
     return statistics;
   }
 
+  CostAccount getAccount() {
+    return account;
+  }
+
   /** Returns the entry's tablets in {@code image}, unless their partition has been purged. */
   synchronized @Nullable PartitionTablets findTablets(MetadataImage image) {
     Partition partition = image.partitions().get(key.partitionId());
@@ -183,6 +191,7 @@ final class CacheEntry {
     }
     buckets = tablets.buckets();
     buildPriority = 0;
+    account.beginBuild();
     if (requested instanceof MaintainedDefinition(ViewDefinition view)) {
       inputColumns = view.getInputColumns();
       subscription = services.deltas().subscribe(key.partitionId());
@@ -288,6 +297,7 @@ final class CacheEntry {
   /** Running builds and advances still complete their futures, but store nothing. */
   synchronized void dropStates(MissCause cause) {
     dropCause = cause;
+    account.settleStates();
     versions.clear();
     memory.release();
     reservedBytes = 0;
@@ -350,9 +360,14 @@ final class CacheEntry {
 
   private @Nullable EntryState applyDeltas(EntryState state, Optional<List<Delta>> deltas) {
     ViewState next = null;
+    long startNanos = services.clock().nanoTime();
     try {
       if (deltas.isPresent()) {
         next = services.advancer().advanceState(state.getViewState(), deltas.get());
+        long rowCount = deltas.get().stream().mapToLong(Delta::getRowCount).sum();
+        account.recordMaintenance(
+            Math.min(
+                services.clock().nanoTime() - startNanos, MAX_ADVANCE_NANOS_PER_ROW * rowCount));
       }
     } catch (RuntimeException e) {
       // An evaluation error may concern rows that the query excludes, so its own scan decides.

@@ -23,6 +23,7 @@ final class CacheMetrics {
   final Counter scannedBuilds;
   final Counter copiedBuilds;
   final Counter failedBuilds;
+  final Counter deferredBuilds;
   final Counter advances;
   final Counter failedAdvances;
   final Counter evictions;
@@ -42,6 +43,7 @@ final class CacheMetrics {
     scannedBuilds = createCounter("builds", "scanned");
     copiedBuilds = createCounter("builds", "copied");
     failedBuilds = createCounter("builds", "failed");
+    deferredBuilds = createCounter("builds", "deferred");
     advances = createCounter("advances", "advanced");
     failedAdvances = createCounter("advances", "dropped");
     evictions = registry.counter(PREFIX + "evictions");

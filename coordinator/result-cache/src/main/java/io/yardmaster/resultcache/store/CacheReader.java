@@ -80,6 +80,7 @@ public final class CacheReader implements AutoCloseable {
         long nowNanos = services.clock().nanoTime();
         entries.forEach(
             entry -> entry.getStatistics().recordHit(tablets.estimateScanCost(), nowNanos));
+        recordSavings(entries, tablets);
         return new CacheRead(index, getStates(entries, tablets), /* awaitsBuild= */ false);
       }
       // Deriving the other candidates is costly, and none has entries before the first has
@@ -107,7 +108,7 @@ public final class CacheReader implements AutoCloseable {
    * Records a miss, and claims the entries of the candidate that is worth building, if any. {@link
    * #startBuilds} must follow.
    *
-   * @param awaitsBuild if false, it returns null
+   * @param awaitsBuild if false, it returns null, as it does if a scan is cheaper than the wait
    * @return the states of that candidate, which may be those of another query's build
    */
   public @Nullable CacheRead handleMiss(
@@ -131,9 +132,10 @@ public final class CacheReader implements AutoCloseable {
     }
     missedEntries.addAll(entries);
     missedCost += entries.size() * tablets.estimateScanCost();
-    if (!awaitsBuild) {
+    if (!awaitsBuild || !shouldAwaitEntries(entries, tablets)) {
       return null;
     }
+    recordSavings(entries, tablets);
     hasAwaitedBuilds = true;
     if (!hasClaim) {
       services.metrics().sharedBuilds.increment();
@@ -184,6 +186,20 @@ public final class CacheReader implements AutoCloseable {
     ownedClaims.clear();
   }
 
+  private static boolean shouldAwaitEntries(List<CacheEntry> entries, PartitionTablets tablets) {
+    boolean shouldAwait = true;
+    for (CacheEntry entry : entries) {
+      shouldAwait &=
+          !entry.isBuilding() || entry.getAccount().shouldAwaitBuild(tablets.estimateScanNanos());
+    }
+    return shouldAwait;
+  }
+
+  private static void recordSavings(List<CacheEntry> entries, PartitionTablets tablets) {
+    long savedNanos = tablets.estimateScanNanos() / entries.size();
+    entries.forEach(entry -> entry.getAccount().recordSaving(savedNanos));
+  }
+
   private boolean isNew(List<EntryDefinition> candidate, PartitionTablets tablets) {
     List<HashCode> fingerprints = Lists.transform(candidate, EntryDefinition::getFingerprint);
     return !Collections.disjoint(newFingerprints, fingerprints)
@@ -201,7 +217,7 @@ public final class CacheReader implements AutoCloseable {
     CacheEntry.Claim claim =
         entry == null || partition == null
             ? null
-            : entry.tryClaim(definition, new PartitionTablets(partition, tablets.buckets()));
+            : entry.tryClaim(definition, tablets.withPartition(partition));
     if (claim == null) {
       return false;
     }

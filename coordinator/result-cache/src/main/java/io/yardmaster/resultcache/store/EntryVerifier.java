@@ -93,6 +93,7 @@ final class EntryVerifier {
             List.of(tablets),
             environment.scannerFactory().apply(image),
             MAX_RUNNING_STEP_COUNT,
+            BuildMeter.createUnlimited(),
             () -> 0)
         .computeStates()
         .thenApply(

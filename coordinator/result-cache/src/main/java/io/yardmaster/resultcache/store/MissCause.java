@@ -18,6 +18,8 @@ enum MissCause {
   NOT_WORTH_MEMORY,
   /** The misses have not yet cost as much as the build. */
   NOT_WORTH_BUILD,
+  /** Advancing the entry has cost more than the scans that it saved. */
+  NOT_WORTH_MAINTENANCE,
   /** A recent build has failed, or was too large. */
   FAILED_BUILD
 }

@@ -37,7 +37,8 @@ final class PanePrefetcher {
       return;
     }
     for (CacheEntry entry : entries) {
-      if (entry.getStatistics().getRequestCount() < MIN_REQUEST_COUNT) {
+      if (entry.getStatistics().getRequestCount() < MIN_REQUEST_COUNT
+          || !entry.getAccount().hasPaidForBuild()) {
         continue;
       }
       PartitionTablets tablets = entry.findTablets(image);

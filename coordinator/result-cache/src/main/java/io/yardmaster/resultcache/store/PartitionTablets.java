@@ -9,11 +9,26 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
 
-/** The tablets in {@code buckets} of a partition, at its visible version. */
-public record PartitionTablets(Partition partition, IntList buckets) {
+/**
+ * The tablets in {@code buckets} of a partition, at its visible version.
+ *
+ * @param rate of the scan with which a query would read them
+ */
+public record PartitionTablets(Partition partition, IntList buckets, ScanRate rate) {
+
+  /** The call to a node, on both of its ends. */
+  private static final long CALL_NANOS = 300_000;
 
   /** A scan of up to this many rows keeps about one core of one node busy. */
   static final long ROWS_PER_STEP = 100_000;
+
+  public PartitionTablets(Partition partition, IntList buckets) {
+    this(partition, buckets, ScanRate.FULL_SCAN);
+  }
+
+  PartitionTablets withPartition(Partition otherVersion) {
+    return new PartitionTablets(otherVersion, buckets, rate);
+  }
 
   PartitionTablets withAllBuckets() {
     return new PartitionTablets(
@@ -24,7 +39,12 @@ public record PartitionTablets(Partition partition, IntList buckets) {
     return partition.visibleVersion();
   }
 
-  /** Returns the cost of a scan. All costs in this package are in units of one scanned row. */
+  /** Returns what the query's own scan would cost. */
+  long estimateScanNanos() {
+    return CALL_NANOS + rate.estimateNanos(estimateRowCount(), buckets.size());
+  }
+
+  /** Returns the cost of a plain scan, in units of one scanned row. */
   long estimateScanCost() {
     return (estimateRowsPerTablet() + ScanRate.ROWS_PER_OPENED_TABLET) * buckets.size();
   }

@@ -17,7 +17,8 @@ import java.util.concurrent.Executor;
  *
  * <p>A query uses a {@link CacheReader}. On a miss, {@link BuildPolicy} selects a view, {@link
  * BuildScheduler} copies or scans its state, and {@link EntryStore} keeps it while it is worth its
- * memory. {@link CacheEntry} advances it, and {@link EntryVerifier} checks the result.
+ * memory. {@link CacheEntry} advances it while its {@link CostAccount} pays for that, and {@link
+ * EntryVerifier} checks the result.
  */
 public final class ResultCache {
   public static final Setting<Integer> VERIFIED_ROWS_PER_SECOND =
@@ -40,6 +41,7 @@ public final class ResultCache {
   private final EntryStore store;
   private final BuildPolicy policy;
   private final BuildScheduler scheduler;
+  private final MaintenanceAuditor auditor;
   private final EntryRefresher refresher;
   private final EntryCompactor compactor;
   private final PanePrefetcher prefetcher;
@@ -57,6 +59,7 @@ public final class ResultCache {
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);
+    auditor = new MaintenanceAuditor(services.deltas());
     refresher = new EntryRefresher(services.clock());
     policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
@@ -110,7 +113,7 @@ public final class ResultCache {
 
   private void sweepEntries() {
     scheduleSweep();
-    List<CacheEntry> entries = store.removeExpiredStates();
+    List<CacheEntry> entries = auditor.auditEntries(store.removeExpiredStates());
     refresher.refreshEntries(entries, environment.newestImage().get());
     prefetcher.prefetchPane(entries, environment.newestImage().get());
     compactor.compactEntries(entries);

@@ -6,18 +6,18 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -52,6 +52,8 @@ final class ViewScan {
   private final EntryDefinition definition;
   private final List<PartitionTablets> partitions;
   private final ViewScanner scanner;
+  private final BuildMeter meter;
+  private final EventLoop clock;
   private final CacheMetrics metrics;
   private final Executor executor;
   private final long maxBuilderBytes;
@@ -62,7 +64,7 @@ final class ViewScan {
   private final Queue<List<PartitionTablets>> remainingSteps = new ArrayDeque<>();
   private final Reservation memory;
   private long reservedBytes;
-  private final Set<ViewScanner.Scan> runningSteps = new LinkedHashSet<>();
+  private final Map<ViewScanner.Scan, Long> scanCostsByRunningStep = new LinkedHashMap<>();
   private BuildPlan plan;
   private long maxRunningStepCount;
   private boolean isStreaming;
@@ -75,6 +77,7 @@ final class ViewScan {
       List<PartitionTablets> partitions,
       ViewScanner scanner,
       long maxRunningStepCount,
+      BuildMeter meter,
       EntryServices services,
       Executor workers) {
     this.definition = definition;
@@ -84,11 +87,17 @@ final class ViewScan {
     this.maxRunningStepCount = maxRunningStepCount;
     this.executor = MoreExecutors.newSequentialExecutor(workers);
     this.memory = new Reservation(services.mergeMemory());
+    this.meter = meter;
+    this.clock = services.clock();
     this.metrics = services.metrics();
     this.maxBuilderBytes =
         Math.min(
             services.mergeMemory().getLimit() / 2,
             definition instanceof MaintainedDefinition ? Long.MAX_VALUE : MAX_SINGLE_VERSION_BYTES);
+  }
+
+  long getSpentNanos() {
+    return meter.getSpentNanos();
   }
 
   /** Returns the states by partition id. Cancelling the future ends the scan. Call it once. */
@@ -99,6 +108,7 @@ final class ViewScan {
   }
 
   private void startScan() {
+    meter.addScan(sumScanCosts(partitions));
     partitions.forEach(
         tablets -> builders.put(tablets.partition().id(), definition.createBuilder()));
     if (partitions.size() == 1 && definition instanceof MaintainedDefinition) {
@@ -111,21 +121,28 @@ final class ViewScan {
 
   private void startSteps() {
     while (!remainingSteps.isEmpty()
-        && runningSteps.size() < (hasFinishedStep ? maxRunningStepCount : 1)) {
+        && scanCostsByRunningStep.size() < (hasFinishedStep ? maxRunningStepCount : 1)) {
       List<PartitionTablets> tablets = remainingSteps.remove();
-      long scanCost = tablets.stream().mapToLong(PartitionTablets::estimateScanCost).sum();
+      long scanCost = sumScanCosts(tablets);
+      meter.startStep(scanCost);
       scannedRowCount += scanCost;
       metrics.scannedRows.increment((double) scanCost);
       ViewScanner.Scan step = scanner.startScan(plan, tablets);
-      runningSteps.add(step);
+      scanCostsByRunningStep.put(step, scanCost);
       fetchRows(step);
     }
-    if (runningSteps.isEmpty()) {
+    if (scanCostsByRunningStep.isEmpty()) {
+      long startNanos = clock.nanoTime();
       Map<Long, EntryState> states =
           Map.copyOf(Maps.transformValues(builders, EntryDefinition.Builder::finish));
+      meter.addWork(mergedRowCount, clock.nanoTime() - startNanos);
       releaseResources();
       result.complete(states);
     }
+  }
+
+  private static long sumScanCosts(List<PartitionTablets> tablets) {
+    return tablets.stream().mapToLong(PartitionTablets::estimateScanCost).sum();
   }
 
   private void fetchRows(ViewScanner.Scan step) {
@@ -136,7 +153,7 @@ final class ViewScan {
   private void handleFetch(
       ViewScanner.Scan step,
       CompletableFuture<Optional<Iterator<ViewScanner.PartitionRows>>> fetch) {
-    if (!runningSteps.contains(step)) {
+    if (!scanCostsByRunningStep.containsKey(step)) {
       return; // The scan has started again.
     }
     if (fetch.isCompletedExceptionally()) {
@@ -153,8 +170,9 @@ final class ViewScan {
   }
 
   private void finishStep(ViewScanner.Scan step) {
-    runningSteps.remove(step);
+    long scanCost = requireNonNull(scanCostsByRunningStep.remove(step));
     step.close();
+    meter.finishStep(scanCost, step.getNodeNanos());
     if (!hasFinishedStep
         && !remainingSteps.isEmpty()
         && definition instanceof MaintainedDefinition(ViewDefinition view)
@@ -188,7 +206,9 @@ final class ViewScan {
   private void addRows(ViewScanner.PartitionRows rows) {
     EntryDefinition.Builder builder = requireNonNull(builders.get(rows.partitionId()));
     long previousBytes = builder.getRetainedBytes();
+    long startNanos = clock.nanoTime();
     builder.addBatch(plan.conversion().apply(rows.rows()));
+    meter.addWork(rows.rows().getRowCount(), clock.nanoTime() - startNanos);
     mergedRowCount += rows.rows().getRowCount();
     metrics.mergedRows.increment(rows.rows().getRowCount());
     long byteCount = builder.getRetainedBytes();
@@ -218,7 +238,7 @@ final class ViewScan {
     memory.release();
     reservedBytes = 0;
     remainingSteps.clear();
-    runningSteps.forEach(ViewScanner.Scan::close);
-    runningSteps.clear();
+    scanCostsByRunningStep.keySet().forEach(ViewScanner.Scan::close);
+    scanCostsByRunningStep.clear();
   }
 }

@@ -17,6 +17,9 @@ public interface ViewScanner {
      */
     CompletableFuture<Optional<Iterator<PartitionRows>>> fetchRows();
 
+    /** Returns the time of the nodes, once the last rows have been fetched. */
+    long getNodeNanos();
+
     /** Cancels the unfinished fragments. Any thread may call it, at any time. */
     @Override
     void close();

@@ -23,6 +23,12 @@ final class TopRowsLookup implements ViewLookup {
   /** Covers the rows that arrive between a dashboard's "now" and its query. */
   private static final int RESERVE_FOR_SKIPPED_ROWS = 1024;
 
+  /** A view keeps as many rows as a limit up to this needs. */
+  private static final int MAX_EXACT_LIMIT = 100;
+
+  private static final int ROUNDED_LIMIT_STEP = 4;
+
+  private final int limit;
   private final FirstRowsReader reader;
   private final List<Integer> outputColumns;
 
@@ -65,6 +71,7 @@ final class TopRowsLookup implements ViewLookup {
     startBound = compileBounds(startBounds, firstKey);
     endBound = compileBounds(endBounds, firstKey);
     skipsRows = !startBounds.isEmpty();
+    this.limit = limit;
     reader =
         new FirstRowsReader(
             input.getSource(),
@@ -72,7 +79,9 @@ final class TopRowsLookup implements ViewLookup {
             List.of(),
             rowColumns,
             new Truncation(
-                order, limit, skipsRows ? RESERVE_FOR_SKIPPED_ROWS : Truncation.INITIAL_RESERVE));
+                order,
+                roundLimit(limit),
+                skipsRows ? RESERVE_FOR_SKIPPED_ROWS : Truncation.INITIAL_RESERVE));
   }
 
   @Override
@@ -90,6 +99,15 @@ final class TopRowsLookup implements ViewLookup {
     return skipsRows && hasReserve(reads, memory)
         ? new Answer.Unavailable()
         : new Answer.Rebuild(reader.listRebuilds(states));
+  }
+
+  /** Each page of a list has another OFFSET + LIMIT, and would otherwise have a view of its own. */
+  private static int roundLimit(int limit) {
+    int rounded = MAX_EXACT_LIMIT;
+    while (rounded < limit) {
+      rounded *= ROUNDED_LIMIT_STEP;
+    }
+    return limit <= MAX_EXACT_LIMIT ? limit : Math.min(rounded, ViewPlanner.MAX_TOP_ROW_COUNT);
   }
 
   private static Evaluator compileBounds(List<Expr> bounds, Expr firstKey) {
@@ -112,10 +130,7 @@ final class TopRowsLookup implements ViewLookup {
 
   private @Nullable Batch selectTopRows(Batch rows) {
     return selectFirstRows(
-        rows,
-        reader.getTruncation().limit(),
-        startBound.evaluate(rows)::getBoolean,
-        endBound.evaluate(rows)::getBoolean);
+        rows, limit, startBound.evaluate(rows)::getBoolean, endBound.evaluate(rows)::getBoolean);
   }
 
   /** Returns null if a cutoff precedes both the last of {@code limit} rows and the end. */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * it observes.
  */
 public final class ViewPlanner {
+  public static final int MAX_TOP_ROW_COUNT = 10_000;
+
   static final Duration PANE_DURATION = Duration.ofMinutes(15);
 
   /** For tables with too many distinct times in {@link #PANE_DURATION}. */
@@ -65,7 +67,10 @@ public final class ViewPlanner {
             new AggregateLookup(input.getSource(), filters, groups, calls, isAppendOnly));
   }
 
-  /** Plans a top-N with at least one of {@code sortKeys} and a positive {@code limit}. */
+  /**
+   * Plans a top-N with at least one of {@code sortKeys} and a {@code limit} from 1 to {@link
+   * #MAX_TOP_ROW_COUNT}.
+   */
   public static ViewPlanner forTopRows(
       ViewInput input, List<PlanNode.Sort.Key> sortKeys, int limit) {
     return new ViewPlanner(

@@ -55,6 +55,11 @@ record DefectiveDeltaSource(DeltaSource source, Supplier<Defect> defect) impleme
   }
 
   @Override
+  public long takeReadNanos(long partitionId) {
+    return source.takeReadNanos(partitionId);
+  }
+
+  @Override
   public OptionalLong findTxnId(long partitionId, long version) {
     return source.findTxnId(partitionId, version);
   }

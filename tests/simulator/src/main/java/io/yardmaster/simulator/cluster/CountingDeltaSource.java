@@ -46,6 +46,11 @@ record CountingDeltaSource(Scheduler scheduler, DeltaSource source, DeltaDefect 
   }
 
   @Override
+  public long takeReadNanos(long partitionId) {
+    return source.takeReadNanos(partitionId);
+  }
+
+  @Override
   public OptionalLong findTxnId(long partitionId, long version) {
     return source.findTxnId(partitionId, version);
   }

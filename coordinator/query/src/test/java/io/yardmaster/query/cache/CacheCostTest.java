@@ -1,0 +1,172 @@
+package io.yardmaster.query.cache;
+
+import static io.yardmaster.query.testing.Plans.compareColumn;
+import static io.yardmaster.query.testing.Plans.scanTable;
+import static io.yardmaster.query.testing.Plans.sumWeights;
+import static io.yardmaster.query.testing.TestWarehouse.DAY;
+import static io.yardmaster.query.testing.TestWarehouse.HUB;
+import static io.yardmaster.query.testing.TestWarehouse.WEIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeStorageNodes;
+import io.yardmaster.query.testing.Plans;
+import io.yardmaster.query.testing.TestWarehouse;
+import io.yardmaster.resultcache.store.ResultCache;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One partition of eight tablets, whose nodes report the cost that each test sets. */
+class CacheCostTest {
+
+  private static final int TABLET_COUNT = 8;
+  private static final long ROWS_PER_TABLET = 500_000;
+
+  private final TestWarehouse warehouse = new TestWarehouse();
+  private final Table events = warehouse.createUnpartitionedTable("events", TABLET_COUNT);
+  private final ExecutorFixture fixture =
+      new ExecutorFixture(
+          warehouse,
+          Settings.DEFAULTS
+              .with(ResultCache.VERIFIED_ROWS_PER_SECOND, "0")
+              .with(QuerySettings.HEDGING_ENABLED, "false"));
+  private final Random random = new Random(1);
+  private long nextHub;
+
+  @BeforeEach
+  void loadRows() {
+    warehouse.loadRandomRows(events, 600, random);
+    warehouse.setRowCountStatistics(TABLET_COUNT * ROWS_PER_TABLET);
+    setTimesPerTablet(Duration.ofMillis(25), Duration.ofMillis(25));
+  }
+
+  @Test
+  void stopsACostlyBuildAfterOneStepAndRepeatsItOnceTheMissesHavePaid() {
+    setTimesPerTablet(Duration.ofMillis(25), Duration.ofMillis(1_000));
+    fixture.nodes.setBehaviorOfAll(FakeStorageNodes.Behavior.SLOW);
+
+    List<Integer> tabletCounts = Stream.generate(this::runPanelOfNextHub).limit(14).toList();
+
+    assertThat(tabletCounts).containsExactly(8, 1 + 8, 8, 8, 8, 8, 8, 8, 8, 8, 8 + 8, 0, 0, 0);
+  }
+
+  @Test
+  void dropsAnEntryWhoseReadsCostMoreThanItSaves() {
+    buildPanel();
+    fixture.deltas.setReadTimePerVersion(Duration.ofSeconds(2));
+
+    runTraffic(/* queriesPerLoad= */ 0);
+
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+    assertThat(runPanelOfNextHub()).isEqualTo(TABLET_COUNT);
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+  }
+
+  @Test
+  void keepsARarelyUsedEntryWhileAnotherPaysForTheReads() {
+    LogicalPlan rarePanel = sumWeights(scanTable(events), HUB);
+    runPlan(rarePanel);
+    runPlan(rarePanel);
+    buildPanel();
+    fixture.deltas.setReadTimePerVersion(Duration.ofMillis(300));
+
+    runTraffic(/* queriesPerLoad= */ 5);
+
+    assertThat(runPanelOfNextHub()).isZero();
+    assertThat(runPlan(rarePanel)).isZero();
+  }
+
+  @Test
+  void servesThePagesOfAListFromOneEntry() {
+    List<PlanNode.Sort.Key> keys =
+        IntStream.range(0, 4)
+            .mapToObj(column -> PlanNode.Sort.Key.newBuilder().setColumn(column).build())
+            .toList();
+
+    Stream<Integer> tabletCounts =
+        LongStream.of(100, 150, 200, 350, 100)
+            .mapToObj(
+                offset ->
+                    runPlan(
+                        new LogicalPlan.Sort(
+                            scanTable(events), keys, offset, OptionalLong.of(50))));
+
+    assertThat(tabletCounts).containsExactly(8, 8, 0, 0, 0);
+  }
+
+  @Test
+  void maintainsAPlanWithATimeInsideAnExpressionOnlyOnceThatStaysTheSame() {
+    Expr age =
+        Plans.createCall(
+            "subtract", Plans.createConstant(1_800_000_000L), Plans.createColumn(WEIGHT));
+    LogicalPlan plan =
+        sumWeights(new LogicalPlan.Project(scanTable(events), Collections.nCopies(4, age)));
+
+    for (int run = 0; run < 3; run++) {
+      runPlan(plan);
+    }
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+
+    fixture.advanceClock(Duration.ofMinutes(1));
+    for (int run = 0; run < 2; run++) {
+      warehouse.loadRandomRows(events, 5, random);
+      runPlan(plan);
+    }
+    assertThat(fixture.deltas.getSubscriptionCount()).isOne();
+  }
+
+  /** The view for all hubs has no predicate, while the query's own scan has one. */
+  private void setTimesPerTablet(Duration scanTime, Duration buildTime) {
+    fixture.nodes.setCostFunction(
+        plan ->
+            FakeStorageNodes.createCost(
+                plan,
+                ROWS_PER_TABLET,
+                plan.getNodes(0).getScan().hasPredicate() ? scanTime : buildTime));
+  }
+
+  private void buildPanel() {
+    runPanelOfNextHub();
+    runPanelOfNextHub();
+    assertThat(runPanelOfNextHub()).isZero();
+  }
+
+  private void runTraffic(int queriesPerLoad) {
+    for (int load = 0; load < 10; load++) {
+      warehouse.loadRandomRows(events, 5, random);
+      for (int query = 0; query < queriesPerLoad; query++) {
+        runPanelOfNextHub();
+      }
+      fixture.advanceClock(Duration.ofSeconds(2));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private int runPanelOfNextHub() {
+    return runPlan(sumWeights(scanTable(events, compareColumn(HUB, "equal", nextHub++)), DAY));
+  }
+
+  /** Checks the answer, and returns the tablets that the query and its builds have scanned. */
+  @CanIgnoreReturnValue
+  private int runPlan(LogicalPlan plan) {
+    assertThat(fixture.runQuery(plan))
+        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    fixture.assertNothingLeaked();
+    return fixture.nodes.takeScannedTabletCount();
+  }
+}
