@@ -28,10 +28,14 @@ record Job(
             .redirectOutput(logFile.toFile())
             .start();
     process.getOutputStream().close();
-    boolean hasExited = process.waitFor(timeout);
-    if (!hasExited) {
-      dumpThreads(process);
-      killProcessTree(process.toHandle());
+    boolean hasExited;
+    try {
+      hasExited = process.waitFor(timeout);
+      if (!hasExited) {
+        dumpThreads(process);
+      }
+    } finally {
+      stopProcessTree(process);
     }
     int exitCode = process.waitFor();
 
@@ -57,14 +61,18 @@ record Job(
         failureCount == 0 ? "" : "\n=== FAILED, see %s\n%s".formatted(outputDirectory, report));
   }
 
-  static void killProcessTree(ProcessHandle process) {
-    List<ProcessHandle> descendants = process.descendants().toList();
-    process.destroyForcibly();
-    descendants.forEach(ProcessHandle::destroyForcibly);
-  }
-
   static String getJdkProgram(String name) {
     return Path.of(System.getProperty("java.home"), "bin", name).toString();
+  }
+
+  /** Sends SIGTERM first, so that a shard's shutdown hooks can save its cluster's logs. */
+  private static void stopProcessTree(Process process) throws InterruptedException {
+    List<ProcessHandle> descendants =
+        process.isAlive() ? process.descendants().toList() : List.of();
+    process.destroy();
+    process.waitFor(Duration.ofSeconds(20));
+    process.destroyForcibly();
+    descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
   private void dumpThreads(Process process) throws IOException, InterruptedException {

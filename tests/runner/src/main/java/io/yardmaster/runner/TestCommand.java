@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import picocli.CommandLine;
@@ -73,9 +74,6 @@ final class TestCommand implements Callable<Integer> {
   boolean printsHelp;
 
   static void main(String[] arguments) {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(() -> ProcessHandle.current().children().forEach(Job::killProcessTree)));
     System.exit(new CommandLine(new TestCommand()).execute(arguments));
   }
 
@@ -98,6 +96,7 @@ final class TestCommand implements Callable<Integer> {
     List<ClassResult> classResults = new ArrayList<>();
     long failureCount = 0;
     try (var executor = Executors.newFixedThreadPool(jobCount)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopJobs(executor)));
       List<Callable<Job.Result>> tasks =
           jobs.stream().<Callable<Job.Result>>map(job -> () -> runJob(job)).toList();
       for (Future<Job.Result> future : executor.invokeAll(tasks)) {
@@ -119,6 +118,12 @@ final class TestCommand implements Callable<Integer> {
     System.out.printf(
         "%d passed, %d failed, %d skipped%n", passedCount, failureCount, skippedCount);
     return failureCount > 0 || hasNoTests ? 1 : 0;
+  }
+
+  /** An interrupted job stops its processes. */
+  private static void stopJobs(ExecutorService executor) {
+    executor.shutdownNow();
+    executor.close();
   }
 
   private static int computeDefaultJobCount() {
@@ -165,7 +170,9 @@ final class TestCommand implements Callable<Integer> {
     List<Job> jobs = new ArrayList<>();
     if (!skipsChecks) {
       // A build directory of its own, because the tests use the classes in the default one.
-      String command = "bin/mvn -q -B -T 2 -Doutput.directory=target/checks test-compile";
+      String command =
+          "bin/mvn -B -T 2 -Doutput.directory=target/checks"
+              + " -Dorg.slf4j.simpleLogger.defaultLogLevel=warn test-compile";
       jobs.add(
           new Job(
               List.of("sh", "-c", command),
