@@ -171,7 +171,7 @@ final class TestCommand implements Callable<Integer> {
     if (!skipsChecks) {
       // A build directory of its own, because the tests use the classes in the default one.
       String command =
-          "bin/mvn -B -T 2 -Doutput.directory=target/checks"
+          "bin/mvn -B -Doutput.directory=target/checks"
               + " -Dorg.slf4j.simpleLogger.defaultLogLevel=warn test-compile";
       jobs.add(
           new Job(
