@@ -31,17 +31,18 @@ Other builds and clusters shared the machine in all of these runs, so they overs
 | All regular tests, before any time was recorded | 12 | 5 | 40 to 58 | 685 s; 3,488 passed, none failed |
 | The static checks within that run, with two threads | | | | 379 s |
 
-The classes of that run add up to 2,759 s, and the longest took 107 s. With the long tests below, the sum is 3,800 s: eight minutes
+The classes of that run add up to 2,759 s, and the longest took 107 s. With the long tests below, the sum is 3,700 s: eight minutes
 on eight shards if the machine were as busy.
 
 ## Which long tests run
 
-36 classes were tried, and 32 had finished, without a failure, when the run was stopped at a load average of 230. The list has 20 of them
-and `RollingUpgradeTest`. Left out are:
+36 classes were tried, and 32 had finished, without a failure, when the run was stopped at a load average of 230. The list,
+`tests/runner/long-tests.txt`, began with 19 of them. Left out are:
 
 - benchmarks, the large scenarios, and tests that need a browser or download a corpus or programs, which were not tried;
 - the slowest, such as `ConcurrentWriteTest` (372 s), `RepairProgressTest` (348 s), `SortedLoadTest` (250 s), `MutatedQueryTest` (200 s) and
   `GroupRateLimitTest` (166 s);
+- `SlowUpdateTest`, which failed in a second run, at a load average above 100;
 - most classes of expected failures: one that depends on a race fails the build when it happens to pass.
 
 With fewer than four concurrent shards the list is skipped, so that a small machine takes no longer than it must.
