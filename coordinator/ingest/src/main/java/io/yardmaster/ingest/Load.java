@@ -18,7 +18,6 @@ import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
-import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
@@ -295,10 +294,11 @@ public final class Load implements AutoCloseable {
     }
     PartitionedRows rows = buffer.takeRows();
     if (stream == null
-        && rows.byteCount() > Chunk.MAX_BYTES
+        && rows.byteCount() > KeyLookup.MAX_LOOKUP_BYTES
         && lookup.mayOverflowSum(SumColumn.computeBounds(converter.getSchema(), rows))) {
       // Its sums are looked up a chunk at a time.
-      rows.split(converter.getSchema(), Chunk.MAX_BYTES).forEach(this::writeOrDeferChunk);
+      rows.split(converter.getSchema(), KeyLookup.MAX_LOOKUP_BYTES)
+          .forEach(this::writeOrDeferChunk);
       rows = buffer.takeRows();
     }
     if (spilledRows != null) {
@@ -378,7 +378,7 @@ public final class Load implements AutoCloseable {
   private void finishChunk() {
     PartitionedRows rows = buffer.takeRows();
     if (stream == null) {
-      rows.split(converter.getSchema(), Chunk.MAX_BYTES).forEach(this::writeOrDeferChunk);
+      rows.split(converter.getSchema(), memory.getMaxChunkBytes()).forEach(this::writeOrDeferChunk);
       memory.shrinkBuffer();
     } else {
       writeOrDeferChunk(rows);
@@ -496,6 +496,11 @@ public final class Load implements AutoCloseable {
       return stream == null
           && newKeyRule.isEmpty()
           && request.commitOptions().equals(CommitOptions.UNCONDITIONAL);
+    }
+
+    @Override
+    public boolean mayLookUpKeys() {
+      return newKeyRule.isPresent() || !SumColumn.listColumns(converter.getSchema()).isEmpty();
     }
 
     @Override

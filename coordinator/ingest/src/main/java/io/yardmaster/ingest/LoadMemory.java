@@ -4,7 +4,7 @@ import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.ingest.LoadMemoryPool.Headroom;
 import io.yardmaster.ingest.format.TextRow;
-import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.lookup.KeyLookup;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,13 @@ public final class LoadMemory {
   /** The time for which a load keeps a reservation while other loads wait. */
   private static final long TIME_SLICE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Each chunk encodes each column for each tablet, which pays off from about 50 values. */
-  private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 400;
+  /** About 1,000 values. With a tenth of that in each item, a node spends twice the CPU time. */
+  private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 8_000;
+
+  /**
+   * With more tablets, even a large chunk leaves short runs, and {@link SpilledRows} sorts them.
+   */
+  private static final int MAX_TABLET_COUNT_FOR_LARGE_CHUNKS = 512;
 
   /** Text is in the reader, in the current row and in the batch. */
   private static final int TEXT_COPY_COUNT = 3;
@@ -56,6 +61,8 @@ public final class LoadMemory {
   interface RowHolder {
     /** Returns whether the rows may be buffered beyond a chunk, to share a transaction. */
     boolean canJoinGroup();
+
+    boolean mayLookUpKeys();
 
     /**
      * Writes the buffered rows if they exceed {@code maxKeptBytes}, and waits for all writes.
@@ -180,6 +187,13 @@ public final class LoadMemory {
     return chunkBytes;
   }
 
+  long getMaxChunkBytes() {
+    return (tabletCount > MAX_TABLET_COUNT_FOR_LARGE_CHUNKS
+            || (rowHolder != null && rowHolder.mayLookUpKeys()))
+        ? KeyLookup.MAX_LOOKUP_BYTES
+        : Math.max(KeyLookup.MAX_LOOKUP_BYTES, pool.getMaxBufferBytes());
+  }
+
   /** Returns whether the buffered rows are at least a chunk. */
   boolean isChunkFull() {
     return rowBytes >= chunkBytes;
@@ -190,9 +204,13 @@ public final class LoadMemory {
     return canJoinGroup() ? tryGrowBuffer() : tryDoubleChunk();
   }
 
-  /** Returns what a load has reserved for a group, after it has written its rows as chunks. */
+  /** Returns what a load has reserved for a group, once the replicas have its first rows. */
   void shrinkBuffer() {
-    chunkBytes = Math.min(chunkBytes, Chunk.MAX_BYTES);
+    if (chunkBytes <= getPreferredChunkBytes() || rowHolder == null) {
+      return;
+    }
+    rowBytes = rowHolder.flushRows(Long.MAX_VALUE);
+    chunkBytes = getPreferredChunkBytes();
     shrinkTo(estimateBytes(chunkBytes, Math.max(textBytes, MIN_CHUNK_BYTES)));
   }
 
@@ -233,15 +251,20 @@ public final class LoadMemory {
   }
 
   private boolean tryDoubleChunk() {
-    long preferredBytes =
-        Math.max(tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN, DEFAULT_CHUNK_BYTES);
-    long doubledBytes = Math.min(2 * chunkBytes, Chunk.MAX_BYTES);
-    if (chunkBytes >= Math.min(preferredBytes, doubledBytes)
+    long doubledBytes = Math.min(2 * chunkBytes, getPreferredChunkBytes());
+    if (chunkBytes >= doubledBytes
         || !tryGrowTo(estimateBytes(doubledBytes, MIN_CHUNK_BYTES), Headroom.SPARE)) {
       return false;
     }
     chunkBytes = doubledBytes;
     return true;
+  }
+
+  private long getPreferredChunkBytes() {
+    return Math.clamp(
+        tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN,
+        DEFAULT_CHUNK_BYTES,
+        getMaxChunkBytes());
   }
 
   private void reserveHeldBytes() {

@@ -11,7 +11,6 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.ingest.transaction.Chunk;
 import java.time.Duration;
 
 /**
@@ -21,6 +20,8 @@ import java.time.Duration;
 final class LoadMemoryPool {
   /** At the 6 to 16 versions a second that a partition merges, this allows 400 MB/s or more. */
   private static final long MAX_GROUP_BYTES = 64 << 20;
+
+  private static final long MIN_GROUP_BYTES = 4 << 20;
 
   /** The share of the budget that a reservation must leave free for more urgent ones. */
   enum Headroom {
@@ -95,7 +96,7 @@ final class LoadMemoryPool {
   }
 
   long getMaxGroupBytes() {
-    return Math.clamp(budget.getLimit() / 16, Chunk.MAX_BYTES, MAX_GROUP_BYTES);
+    return Math.clamp(budget.getLimit() / 16, MIN_GROUP_BYTES, MAX_GROUP_BYTES);
   }
 
   /** Returns the size up to which the rows of one load are buffered for a group. */

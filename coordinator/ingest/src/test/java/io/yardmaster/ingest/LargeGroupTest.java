@@ -2,6 +2,8 @@ package io.yardmaster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cluster.ChangeListener;
+import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -53,6 +55,30 @@ class LargeGroupTest {
             .toArray();
     assertThat(Arrays.mismatch(writtenIds, LongStream.range(0, LOAD_COUNT * ROW_COUNT).toArray()))
         .isEqualTo(-1);
+  }
+
+  @Test
+  void tellsChangeListenersAllRowsInOrderedPartsThatFitPeerCall() {
+    List<WrittenChunk.Rows> parts = new ArrayList<>();
+    cluster
+        .contexts
+        .getFirst()
+        .changes()
+        .addListener(
+            new ChangeListener() {
+              @Override
+              public void onWrite(List<WrittenChunk> chunks) {
+                chunks.forEach(chunk -> parts.add((WrittenChunk.Rows) chunk));
+              }
+            });
+
+    var _ = List.of(submitLoad(0), submitLoad(1));
+    cluster.loop.advanceMillis(1_000);
+
+    assertThat(parts).allMatch(part -> part.retainedBytes() <= 4 << 20);
+    assertThat(parts).extracting(WrittenChunk.Rows::chunkIndex).isSorted().doesNotHaveDuplicates();
+    assertThat(parts.stream().mapToLong(part -> part.batch().getRowCount()).sum())
+        .isEqualTo(2 * ROW_COUNT);
   }
 
   private CompletableFuture<LoadResult> submitLoad(int index) {

@@ -49,6 +49,11 @@ class LoadMemoryTest {
     }
 
     @Override
+    public boolean mayLookUpKeys() {
+      return false;
+    }
+
+    @Override
     public long flushRows(long maxKeptBytes) {
       isFlushed |= byteCount > maxKeptBytes;
       return isFlushed ? 0 : byteCount;

@@ -13,7 +13,6 @@ import io.yardmaster.ingest.transaction.PagedBatch;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.List;
@@ -54,35 +53,22 @@ final class GroupWriter {
   }
 
   private CompletableFuture<CommitDecision> writeRows() {
-    List<PartitionedRows> rows = Lists.transform(loads, BufferedLoad::rows);
-    if (group.hasNewKeyTime()) {
-      return lookUpAndWriteRows(rows);
+    // A later load's rows follow an earlier one's, so they win within the version too (R4).
+    PartitionedRows rows =
+        PartitionedRows.concatenate(group.getSchema(), Lists.transform(loads, BufferedLoad::rows));
+    if (!group.hasNewKeyTime()) {
+      Chunk.Rows chunk = encodeRows(group.getSchema(), rows);
+      if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.effects().sumBounds())) {
+        return commitChunk(
+            group.getSchema(), chunk, /* omittedRowCount= */ 0, CommitOptions.UNCONDITIONAL);
+      }
     }
-    return encodeRows(group.getSchema(), rows)
-        .thenCompose(
-            chunks ->
-                group.isSecondPhase() || !lookup.mayOverflowSum(addSumBounds(chunks))
-                    ? commitChunks(
-                        group.getSchema(),
-                        chunks,
-                        /* omittedRowCount= */ 0,
-                        CommitOptions.UNCONDITIONAL)
-                    : lookUpAndWriteRows(rows));
-  }
-
-  private static Map<Long, Double> addSumBounds(List<Chunk.Rows> chunks) {
-    return chunks.stream().map(Chunk::effects).reduce(WriteEffects::plus).orElseThrow().sumBounds();
-  }
-
-  private CompletableFuture<CommitDecision> lookUpAndWriteRows(List<PartitionedRows> rows) {
     // Any commit between the lookup and its own would be a conflict.
     running.markExclusive();
     return running
         .getPredecessorsFinished()
         .thenCompose(_ -> holdOtherCommits())
-        .thenComposeAsync(
-            _ -> mergeAndWriteRows(PartitionedRows.concatenate(group.getSchema(), rows)),
-            context.workers());
+        .thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
   }
 
   /** Keeps other writers from winning against a retry too (S4). */
@@ -105,31 +91,30 @@ final class GroupWriter {
     if (failures.size() == loads.size()) {
       throw findFailure(loads.getFirst()).orElseThrow();
     }
-    return encodeRows(merged.schema(), List.of(merged.rows()))
-        .thenCompose(
-            chunks ->
-                commitChunks(merged.schema(), chunks, merged.omittedRowCount(), merged.options()));
+    return commitChunk(
+        merged.schema(),
+        encodeRows(merged.schema(), merged.rows()),
+        merged.omittedRowCount(),
+        merged.options());
   }
 
-  private CompletableFuture<List<Chunk.Rows>> encodeRows(
-      WriteSchema schema, List<PartitionedRows> rows) {
-    return GroupChunks.encodeChunks(context, schema, rows, loads.getFirst().label().getAttemptId());
+  /** One chunk for all rows, because a node rewrites a rowset that has several. */
+  private Chunk.Rows encodeRows(WriteSchema schema, PartitionedRows rows) {
+    return Chunk.Rows.encode(
+        schema, rows, context.getImage(), loads.getFirst().label().getAttemptId());
   }
 
-  private CompletableFuture<CommitDecision> commitChunks(
-      WriteSchema schema, List<Chunk.Rows> chunks, long omittedRowCount, CommitOptions options) {
+  private CompletableFuture<CommitDecision> commitChunk(
+      WriteSchema schema, Chunk.Rows chunk, long omittedRowCount, CommitOptions options) {
     List<BufferedLoad> writtenLoads =
         loads.stream().filter(load -> !failures.containsKey(load.label())).toList();
     RowAccounting.checkRowCounts(
         writtenLoads.stream().mapToLong(load -> load.rows().getRowCount()).sum(),
-        chunks.stream()
-            .flatMap(chunk -> chunk.sourceBatches().values().stream())
-            .mapToLong(PagedBatch::getRowCount)
-            .sum(),
+        chunk.sourceBatches().values().stream().mapToLong(PagedBatch::getRowCount).sum(),
         omittedRowCount);
     List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();
     return LoadTransaction.commitRows(
-        context, schema, chunks, labels, options, running.getPredecessorsFinished(), deadlineNanos);
+        context, schema, chunk, labels, options, running.getPredecessorsFinished(), deadlineNanos);
   }
 
   /** Without its own partitions, a load would count as removed with those of another load. */

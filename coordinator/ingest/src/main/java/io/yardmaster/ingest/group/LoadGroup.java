@@ -1,6 +1,6 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class LoadGroup {
     }
     // A lookup holds all keys in memory.
     return labelBytes <= MAX_LABEL_BYTES
-        && rowBytes <= (queued.mayLookUpKeys() ? Chunk.MAX_BYTES : maxRowBytes);
+        && rowBytes <= (queued.mayLookUpKeys() ? KeyLookup.MAX_LOOKUP_BYTES : maxRowBytes);
   }
 
   private static long getLabelBytes(QueuedLoad queued) {

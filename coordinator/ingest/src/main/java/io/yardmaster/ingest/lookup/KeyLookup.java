@@ -44,6 +44,9 @@ import java.util.stream.Stream;
 public record KeyLookup(
     TransactionContext context, TableScanner scanner, Budget memory, SumBoundScanner sumScanner) {
 
+  /** The rows whose keys are looked up at once, which takes several times their memory. */
+  public static final long MAX_LOOKUP_BYTES = 4 << 20;
+
   /**
    * The rows to write for a group of loads, which are right only under {@code options}.
    *

@@ -14,6 +14,7 @@ import io.yardmaster.protocol.TypeKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An <i>output</i> is the index of a bucket among those that have rows.
  */
 final class BucketEncoder {
+  /** Encoding so many bytes takes about 10 ms, for which all loads of a group would wait. */
+  private static final long MIN_PARALLEL_BYTES = 4 << 20;
+
   private final List<Batch> pages;
 
   /** By page and row: the row's output. */
@@ -66,7 +70,8 @@ final class BucketEncoder {
   /** Returns the rows of each bucket (W7), or null for a bucket without any. */
   static @Nullable ColumnBatch[] encodeBuckets(
       PagedBatch rows, List<Integer> keyIndexes, int bucketCount) {
-    return new BucketEncoder(rows.listBatches(), keyIndexes, bucketCount).encodeRows(bucketCount);
+    return new BucketEncoder(rows.listBatches(), keyIndexes, bucketCount)
+        .encodeRows(bucketCount, rows.getByteCount() >= MIN_PARALLEL_BYTES);
   }
 
   /** Returns all rows as one batch. */
@@ -75,15 +80,17 @@ final class BucketEncoder {
     return batch == null ? BatchCodec.encode(rows.toBatch()) : batch;
   }
 
-  private @Nullable ColumnBatch[] encodeRows(int bucketCount) {
-    ColumnBatch.Builder[] builders = new ColumnBatch.Builder[rowCounts.length];
-    Arrays.setAll(builders, output -> ColumnBatch.newBuilder().setRowCount(rowCounts[output]));
-    for (int index = 0; index < pages.getFirst().getColumnCount(); index++) {
-      encodeColumn(index, builders);
-    }
+  private @Nullable ColumnBatch[] encodeRows(int bucketCount, boolean isParallel) {
+    IntStream indexes = IntStream.range(0, pages.getFirst().getColumnCount());
+    List<ColumnVector[]> columns =
+        (isParallel ? indexes.parallel() : indexes).mapToObj(this::encodeColumn).toList();
     @Nullable ColumnBatch[] batches = new ColumnBatch[bucketCount];
-    for (int output = 0; output < builders.length; output++) {
-      ColumnBatch batch = builders[output].build();
+    for (int output = 0; output < rowCounts.length; output++) {
+      ColumnBatch.Builder builder = ColumnBatch.newBuilder().setRowCount(rowCounts[output]);
+      for (ColumnVector[] column : columns) {
+        builder.addColumns(column[output]);
+      }
+      ColumnBatch batch = builder.build();
       // Protobuf keeps a computed size, which saves the event loop a walk over all columns.
       int _ = batch.getSerializedSize();
       batches[bucketsByOutput.getInt(output)] = batch;
@@ -91,7 +98,8 @@ final class BucketEncoder {
     return batches;
   }
 
-  private void encodeColumn(int index, ColumnBatch.Builder[] builders) {
+  /** Returns the column of each output. */
+  private ColumnVector[] encodeColumn(int index) {
     DataType type = pages.getFirst().getColumn(index).getType();
     int width = Types.getEncodedWidth(type);
     boolean isString = Types.isString(type);
@@ -122,6 +130,7 @@ final class BucketEncoder {
         scatterNulls(column, outputs[page], outputRows[page], validities);
       }
     }
+    ColumnVector[] vectors = new ColumnVector[rowCounts.length];
     for (int output = 0; output < rowCounts.length; output++) {
       ColumnVector.Builder encoded =
           ColumnVector.newBuilder().setValues(UnsafeByteOperations.unsafeWrap(values[output]));
@@ -131,8 +140,9 @@ final class BucketEncoder {
       if (validities[output] != null) {
         encoded.setValidity(UnsafeByteOperations.unsafeWrap(validities[output]));
       }
-      builders[output].addColumns(encoded.build());
+      vectors[output] = encoded.build();
     }
+    return vectors;
   }
 
   private static void addLengths(Vector strings, int[] targets, int[] byteCounts) {

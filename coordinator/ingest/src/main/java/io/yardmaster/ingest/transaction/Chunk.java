@@ -16,15 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a transaction sends to its tablets in one step. Immutable. */
 public sealed interface Chunk {
-  /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
-  long MAX_BYTES = 4 << 20;
-
   Collection<Long> partitionIds();
 
   WriteEffects effects();
 
-  /** Returns the content of each partition, for change listeners. */
-  List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema);
+  /** Returns the content of each partition, for change listeners, in parts that fit a peer call. */
+  List<WrittenChunk> splitByPartition(long txnId, int firstIndex, WriteSchema schema);
 
   /** Returns whether the chunk has content for a tablet of one of its partitions. */
   boolean hasContent(long partitionId, int bucket);
@@ -46,7 +43,7 @@ public sealed interface Chunk {
     }
 
     @Override
-    public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
+    public List<WrittenChunk> splitByPartition(long txnId, int firstIndex, WriteSchema schema) {
       return partitionIds().stream()
           .<WrittenChunk>map(id -> new WrittenChunk.Deletion(txnId, id, predicate))
           .toList();
@@ -80,6 +77,8 @@ public sealed interface Chunk {
       Map<Long, @Nullable ColumnBatch[]> batches,
       WriteEffects effects)
       implements Chunk {
+    private static final long MAX_WRITTEN_CHUNK_BYTES = 4 << 20;
+
     /**
      * Assigns rows to buckets (W7), on any thread.
      *
@@ -113,19 +112,22 @@ public sealed interface Chunk {
     }
 
     @Override
-    public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
+    public List<WrittenChunk> splitByPartition(long txnId, int firstIndex, WriteSchema schema) {
       List<WrittenChunk> chunks = new ArrayList<>(sourceBatches.size());
       sourceBatches.forEach(
-          (id, pages) ->
+          (id, rows) -> {
+            for (PagedBatch part : rows.splitAtPages(MAX_WRITTEN_CHUNK_BYTES)) {
               chunks.add(
                   new WrittenChunk.Rows(
                       txnId,
                       id,
-                      chunkIndex,
+                      firstIndex + chunks.size(),
                       schema.columns(),
                       schema.partial(),
-                      pages.listBatches(),
-                      pages.getByteCount())));
+                      part.listBatches(),
+                      part.getByteCount()));
+            }
+          });
       return chunks;
     }
 

@@ -3,6 +3,7 @@ package io.yardmaster.ingest.transaction;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.version.VersionDelay;
+import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
@@ -120,7 +121,7 @@ public final class LoadTransaction {
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
       WriteSchema schema,
-      List<? extends Chunk> chunks,
+      Chunk rows,
       List<LoadLabel> labels,
       CommitOptions options,
       CompletableFuture<Void> commitPermit,
@@ -129,26 +130,15 @@ public final class LoadTransaction {
         .thenComposeAsync(
             transaction -> {
               transaction.commitPermit = commitPermit;
-              CompletableFuture<Void> written = CompletableFuture.allOf();
-              for (Chunk chunk : chunks.subList(0, chunks.size() - 1)) {
-                written =
-                    written.thenComposeAsync(
-                        _ -> transaction.writeChunk(chunk, deadlineNanos), context.loop());
-              }
-              return written.thenComposeAsync(
-                  _ -> transaction.commit(chunks.getLast(), labels, options, deadlineNanos),
-                  chunks.size() == 1 ? Runnable::run : context.loop());
+              return transaction.commit(rows, labels, options, deadlineNanos);
             },
             context.loop());
   }
 
   /** Sends a chunk other than the last, and completes when the next one may be sent. */
   CompletableFuture<Void> writeChunk(Chunk chunk, long deadlineNanos) {
-    CompletableFuture<Void> write = sendChunk(chunk, /* last= */ false, deadlineNanos);
-    if (kind != Kind.GROUP) {
-      // A group has reserved the memory of all its chunks.
-      write = write.thenCompose(_ -> writer.awaitWindow());
-    }
+    CompletableFuture<Void> write =
+        sendChunk(chunk, /* last= */ false, deadlineNanos).thenCompose(_ -> writer.awaitWindow());
     PrecommitRedoLogWriter redoLogWriter = redoLog;
     return abortOnFailure(
         redoLogWriter == null
@@ -249,7 +239,9 @@ public final class LoadTransaction {
     effects = effects.plus(chunk.effects());
     writeStartNanos = context.loop().nanoTime();
     writer.writeChunk(chunk, last, deadlineNanos);
-    context.cluster().changes().onWrite(chunk.splitByPartition(txnId, chunkCount++, schema));
+    List<WrittenChunk> writtenChunks = chunk.splitByPartition(txnId, chunkCount, schema);
+    chunkCount += writtenChunks.size();
+    context.cluster().changes().onWrite(writtenChunks);
   }
 
   /** A partition is in the image a moment before the nodes have created its replicas. */

@@ -3,6 +3,7 @@ package io.yardmaster.ingest.transaction;
 import com.google.common.base.Suppliers;
 import io.yardmaster.cluster.LazyBatches;
 import io.yardmaster.engine.vector.Batch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -43,6 +44,24 @@ public final class PagedBatch {
 
   List<Batch> listBatches() {
     return pages.stream().map(Page::rows).toList();
+  }
+
+  /** Returns the rows in order, in parts of one page or at most {@code maxBytes}. */
+  List<PagedBatch> splitAtPages(long maxBytes) {
+    List<PagedBatch> parts = new ArrayList<>(1);
+    int start = 0;
+    long partBytes = 0;
+    for (int index = 0; index < pages.size(); index++) {
+      long pageBytes = pages.get(index).byteCount();
+      if (index > start && partBytes + pageBytes > maxBytes) {
+        parts.add(new PagedBatch(pages.subList(start, index)));
+        start = index;
+        partBytes = 0;
+      }
+      partBytes += pageBytes;
+    }
+    parts.add(start == 0 ? this : new PagedBatch(pages.subList(start, pages.size())));
+    return parts;
   }
 
   /** Returns all rows, with lazy columns. */

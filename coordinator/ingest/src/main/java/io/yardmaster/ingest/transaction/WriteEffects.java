@@ -27,7 +27,7 @@ public record WriteEffects(
         Map.of());
   }
 
-  public WriteEffects plus(WriteEffects other) {
+  WriteEffects plus(WriteEffects other) {
     Map<Long, Double> totalBounds = new HashMap<>(sumBounds);
     other.sumBounds.forEach((id, bound) -> totalBounds.merge(id, bound, Double::sum));
     // A deletion is its transaction's only chunk.
