@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** A byte sequence that is compared with padded arrays, such as a delimiter or a JSON key. */
 final class BytePattern {
   private final byte[] bytes;
+  private final int length;
   private final long firstWord;
   private final long firstMask;
   private final long secondWord;
@@ -14,6 +15,7 @@ final class BytePattern {
 
   BytePattern(byte[] bytes) {
     this.bytes = bytes;
+    length = bytes.length;
     byte[] prefix = Arrays.copyOf(bytes, 2 * Long.BYTES);
     firstWord = Words.readWord(prefix, 0);
     firstMask = Words.maskBytes(bytes.length);
@@ -26,7 +28,7 @@ final class BytePattern {
   }
 
   int getLength() {
-    return bytes.length;
+    return length;
   }
 
   /** Returns the first byte in each lane. */
@@ -36,7 +38,6 @@ final class BytePattern {
 
   /** Returns whether the pattern starts at {@code offset} and ends no later than {@code end}. */
   boolean matchesAt(byte[] text, int offset, int end) {
-    int length = bytes.length;
     return length <= end - offset
         && (((Words.readWord(text, offset) ^ firstWord) & firstMask)
                 | ((Words.readWord(text, offset + Long.BYTES) ^ secondWord) & secondMask))

@@ -136,30 +136,43 @@ final class JsonFieldExtractor {
     if (kind == Cells.TEXT && !node.children.isEmpty()) {
       visitCopiedChildren(node, offset);
     }
-    for (int fieldIndex : node.fieldIndexes) {
-      if (!row.isPresent(fieldIndex)) {
-        row.presentCount++;
-        if (node.isFormerName) {
-          fieldsByFormerName.set(fieldIndex);
-        }
-      } else if (node.isFormerName) {
-        row.text.length = offset;
-        continue;
-      } else if (fieldsByFormerName.get(fieldIndex)) {
-        fieldsByFormerName.clear(fieldIndex);
-      } else {
-        rejectField("several keys match column %s; choose one in the header jsonpaths", fieldIndex);
-      }
-      if (scanner.hasUnpairedSurrogate()) {
-        rejectField("column %s has a value with an unpaired surrogate", fieldIndex);
-      }
-      long formatted = row.formatJsonCell(cell, targets[fieldIndex]);
-      row.cells[fieldIndex] = formatted;
-      row.length += Cells.getLength(formatted);
-      if (row.length > TextRow.MAX_BYTES) {
-        throw JsonSyntaxException.createRowLimitError();
-      }
+    int[] fieldIndexes = node.fieldIndexes;
+    setField(scanner, node, fieldIndexes[0], cell);
+    for (int index = 1; index < fieldIndexes.length; index++) {
+      setField(scanner, node, fieldIndexes[index], cell);
     }
+  }
+
+  private void setField(JsonScanner scanner, TrieNode node, int fieldIndex, long cell)
+      throws JsonSyntaxException {
+    if (scanner.hasUnpairedSurrogate()) {
+      rejectField("column %s has a value with an unpaired surrogate", fieldIndex);
+    }
+    if (!row.isPresent(fieldIndex) && !node.isFormerName) {
+      row.presentCount++;
+    } else if (!resolvePrecedence(node, fieldIndex)) {
+      row.text.length = Cells.getOffset(cell);
+      return;
+    }
+    long formatted = row.formatJsonCell(cell, targets[fieldIndex]);
+    row.cells[fieldIndex] = formatted;
+    row.length += Cells.getLength(formatted);
+    if (row.length > TextRow.MAX_BYTES) {
+      throw JsonSyntaxException.createRowLimitError();
+    }
+  }
+
+  /** Returns whether the key of {@code node} sets a field that may have several keys. */
+  private boolean resolvePrecedence(TrieNode node, int fieldIndex) {
+    if (!row.isPresent(fieldIndex)) {
+      row.presentCount++;
+    } else if (node.isFormerName) {
+      return false;
+    } else if (!fieldsByFormerName.get(fieldIndex)) {
+      rejectField("several keys match column %s; choose one in the header jsonpaths", fieldIndex);
+    }
+    fieldsByFormerName.set(fieldIndex, node.isFormerName);
+    return true;
   }
 
   private void rejectField(String template, int fieldIndex) {
@@ -180,14 +193,16 @@ final class JsonFieldExtractor {
   private void visitChildren(JsonScanner scanner, TrieNode node) throws IOException {
     int first = scanner.peekToken();
     if (first == '{') {
+      JsonKeyCache<TrieNode> keys = getKeys(node);
       JsonKeyCache.Key<TrieNode> key = null;
       for (boolean more = scanner.enterContainer(); more; more = scanner.nextElement('}')) {
-        key = getKeys(node).readKey(scanner, key);
+        key = keys.readKey(scanner, key);
         TrieNode child = key.value;
         if (child != null && child.fieldIndexes.length > 0) {
           readFields(scanner, child);
         } else {
           key = visitOtherMember(scanner, node, key);
+          keys = getKeys(node);
         }
       }
     } else if (first == '[') {

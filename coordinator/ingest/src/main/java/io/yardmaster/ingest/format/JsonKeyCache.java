@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.format;
 
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what a key stands for
  */
 final class JsonKeyCache<T> {
+  private static final CharMatcher ESCAPED_CHARACTERS =
+      CharMatcher.inRange('\0', '\37').or(CharMatcher.anyOf("\"\\"));
   private static final int MAX_CACHED_KEY_BYTES = 256;
 
   /** Bounds the cost of colliding keys, and with the table's size the memory. */
@@ -24,8 +27,8 @@ final class JsonKeyCache<T> {
     final @Nullable T value;
     private final BytePattern bytes;
 
-    /** Whether the input can have {@link #bytes} without an escape, and the cache holds the key. */
-    private boolean isPredictable;
+    /** The key in quotes and its colon. Null if it needs an escape, or is not in the cache. */
+    private @Nullable BytePattern spelling;
 
     private @Nullable Key<T> successor;
     private @Nullable Key<T> nextInChain;
@@ -56,9 +59,9 @@ final class JsonKeyCache<T> {
   Key<T> readKey(JsonScanner scanner, @Nullable Key<T> previous) throws IOException {
     Key<T> predecessor = previous == null ? start : previous;
     Key<T> key = predecessor.successor;
-    if (key == null || !scanner.trySkipKey(key.bytes)) {
+    if (key == null || key.spelling == null || !scanner.trySkipText(key.spelling)) {
       key = lookUpKey(scanner);
-      predecessor.successor = key.isPredictable ? key : null;
+      predecessor.successor = key.spelling == null ? null : key;
     }
     return key;
   }
@@ -84,7 +87,9 @@ final class JsonKeyCache<T> {
         new Key<>(
             name, new BytePattern(Arrays.copyOf(text.bytes, text.length)), resolver.apply(name));
     if (chainLength < MAX_CHAIN_LENGTH && text.length <= MAX_CACHED_KEY_BYTES) {
-      key.isPredictable = name.chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\');
+      if (ESCAPED_CHARACTERS.matchesNoneOf(name)) {
+        key.spelling = BytePattern.of('"' + name + "\":");
+      }
       key.nextInChain = chains[chainIndex];
       chains[chainIndex] = key;
     }

@@ -26,6 +26,7 @@ final class JsonScanner extends InputBuffer {
   private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
   private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
   private static final long QUOTES = Words.repeatByte('"');
+  private static final long SPACES = Words.repeatByte(' ');
   private static final long BACKSLASHES = Words.repeatByte('\\');
   private static final BytePattern TRUE = BytePattern.of("true");
   private static final BytePattern FALSE = BytePattern.of("false");
@@ -121,17 +122,12 @@ final class JsonScanner extends InputBuffer {
     skipColon();
   }
 
-  /** Like {@link #readKey} if the buffer continues with {@code key} in quotes; else false. */
-  boolean trySkipKey(BytePattern key) throws IOException {
-    if (peekToken() != '"' || !key.matchesAt(bytes, position + 1, limit - 1)) {
+  /** Consumes {@code text} if the buffer has all of it at the next token. */
+  boolean trySkipText(BytePattern text) throws IOException {
+    if (peekToken() == END_OF_INPUT || !text.matchesAt(bytes, position, limit)) {
       return false;
     }
-    int end = position + 1 + key.getLength();
-    if (bytes[end] != '"') {
-      return false;
-    }
-    position = end + 1;
-    skipColon();
+    position += text.getLength();
     return true;
   }
 
@@ -261,20 +257,34 @@ final class JsonScanner extends InputBuffer {
   /** Copies printable ASCII other than the quote and the backslash, up to the buffer's limit. */
   private void copyPlainBytes(TextBuffer output) {
     byte[] source = bytes;
-    int end = position;
-    long lanes;
-    do {
-      long word = Words.readWord(source, end);
-      lanes =
-          Words.matchEqual(word, QUOTES)
-              | Words.matchEqual(word, BACKSLASHES)
-              | Words.matchBelow(word, ' ')
-              | (word & Words.HIGH_BITS);
-      end += Long.BYTES;
-    } while (lanes == 0 && end < limit);
-    end = Math.min(end - Long.BYTES + Words.findFirstLane(lanes), limit);
-    output.appendWords(source, position, end - position);
-    position = end;
+    int index = position;
+    int end = limit;
+    int startLength = output.length;
+    int length = startLength;
+    while (index < end) {
+      if (length > output.bytes.length - Words.PADDING_BYTES - Long.BYTES) {
+        output.length = length;
+        output.reserveBytes(Long.BYTES);
+      }
+      long word = Words.readWord(source, index);
+      Words.writeWord(output.bytes, length, word);
+      // A borrow can set a further lane, but only after the first one that matches.
+      long lanes =
+          (((word ^ QUOTES) - Words.LOW_BITS)
+                  | ((word ^ BACKSLASHES) - Words.LOW_BITS)
+                  | (word - SPACES)
+                  | word)
+              & Words.HIGH_BITS;
+      if (lanes != 0) {
+        index += Words.findFirstLane(lanes);
+        break;
+      }
+      index += Long.BYTES;
+      length += Long.BYTES;
+    }
+    index = Math.min(index, end);
+    output.length = startLength + index - position;
+    position = index;
   }
 
   private void readIrregularBytes(TextBuffer output) throws IOException {

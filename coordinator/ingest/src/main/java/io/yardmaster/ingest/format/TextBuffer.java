@@ -11,9 +11,13 @@ final class TextBuffer {
 
   void reserveBytes(int byteCount) {
     if (byteCount > bytes.length - Words.PADDING_BYTES - length) {
-      int capacity = Math.max(length + byteCount, bytes.length + bytes.length / 2);
-      bytes = Arrays.copyOf(bytes, capacity + Words.PADDING_BYTES);
+      growBy(byteCount);
     }
+  }
+
+  private void growBy(int byteCount) {
+    int capacity = Math.max(length + byteCount, bytes.length + bytes.length / 2);
+    bytes = Arrays.copyOf(bytes, capacity + Words.PADDING_BYTES);
   }
 
   void appendByte(int value) {

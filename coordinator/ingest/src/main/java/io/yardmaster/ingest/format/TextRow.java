@@ -78,6 +78,12 @@ public final class TextRow {
 
   /** As in Doris, a boolean is 1 or 0 for every numeric column and expression. */
   long formatJsonCell(long cell, Target target) {
+    return Cells.getKind(cell) >= Cells.JSON_TRUE || target == Target.JSON_COLUMN
+        ? rewriteJsonCell(cell, target)
+        : cell;
+  }
+
+  private long rewriteJsonCell(long cell, Target target) {
     int kind = Cells.getKind(cell);
     int offset = text.length;
     if (kind >= Cells.JSON_TRUE) {
