@@ -30,6 +30,8 @@ final class InputBlock {
 
   private static final int REJECTION_OVERHEAD_BYTES = 128;
 
+  final ColumnMapping mapping;
+
   /** A column for each field, followed by one for each {@link ColumnMapping.FieldVariant}. */
   final TextBatch texts;
 
@@ -39,16 +41,15 @@ final class InputBlock {
   /** The keys that mark rows as deleted and are no fields. */
   final Map<Integer, String> unreadMarkersByRow = new HashMap<>();
 
-  private final int fieldCount;
   private final LongArrayList lineNumbers = new LongArrayList();
   private final LongArrayList inputRowIndexes = new LongArrayList();
   private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
   private final List<Rejection> rejections = new ArrayList<>();
   private long rejectionBytes;
 
-  InputBlock(int fieldCount, int variantCount) {
-    this.fieldCount = fieldCount;
-    texts = new TextBatch(fieldCount + variantCount);
+  InputBlock(ColumnMapping mapping) {
+    this.mapping = mapping;
+    texts = new TextBatch(mapping.getFields().names().size() + mapping.getFieldVariants().size());
   }
 
   long getByteCount() {
@@ -117,7 +118,7 @@ final class InputBlock {
   }
 
   private String describeRow(int row) {
-    return IntStream.range(0, fieldCount)
+    return IntStream.range(0, mapping.getFields().names().size())
         .mapToObj(field -> Objects.toString(texts.getColumn(field).getText(row), "\\N"))
         .collect(Collectors.joining(", ", "[", "]"));
   }

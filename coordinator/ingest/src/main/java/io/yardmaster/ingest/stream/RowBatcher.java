@@ -14,19 +14,18 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the text rows of one Stream Load in blocks, and passes them to the load in order. */
 final class RowBatcher implements RowConsumer {
-  /** A block and its converted columns fit the L2 cache. */
-  static final int MAX_BLOCK_BYTES = 256 * 1024;
-
   private final @Nullable ColumnChanges columnChanges;
   private final Load load;
   private final StreamLoadOptions options;
   private final RowReport report;
   private final int maxBlockRowCount;
   private final MissingKeyCheck missingKeys;
+  private final BlockPipeline pipeline;
 
   /** Whether a delete marker can follow its row, so that a full block waits for the next row. */
   private final boolean mayHaveTrailingMarker;
@@ -44,7 +43,8 @@ final class RowBatcher implements RowConsumer {
       @Nullable ColumnChanges columnChanges,
       Load load,
       StreamLoadOptions options,
-      RowReport report) {
+      RowReport report,
+      Executor workers) {
     this.columnChanges = columnChanges;
     this.mapping = mapping;
     this.load = load;
@@ -55,7 +55,8 @@ final class RowBatcher implements RowConsumer {
     missingKeys = new MissingKeyCheck(mapping, defaults, options.format());
     mayHaveTrailingMarker =
         options.format() instanceof InputFormat.Json json && !json.root().steps().isEmpty();
-    block = createBlock(mapping);
+    pipeline = new BlockPipeline(load, workers, this::appendBlock);
+    block = new InputBlock(mapping);
   }
 
   @Override
@@ -74,7 +75,7 @@ final class RowBatcher implements RowConsumer {
       mapping = mapping.withColumn(column);
       load.addColumn(mapping.getTable(), column);
       defaults = new FieldDefaults(mapping, load.getStartTime(), options.timeZone());
-      block = createBlock(mapping);
+      block = new InputBlock(mapping);
     }
     return Optional.of(
         new ResolvedField(
@@ -129,6 +130,7 @@ final class RowBatcher implements RowConsumer {
   @Override
   public void markLastRowsDeleted(long rowCount, String marker) {
     long firstRowIndex = inputRowCount - rowCount;
+    pipeline.consumePendingBlocks();
     if (lastStoredRowIndex >= firstRowIndex) {
       // A flushed row can no longer be filtered.
       throw new YardmasterException(
@@ -155,9 +157,14 @@ final class RowBatcher implements RowConsumer {
     block.appendRejection(inputRowCount++, lineNumber, reason, rowText);
     if (options.maxFilterRatio() == 0) {
       flushRows();
-    } else if (block.getByteCount() >= 2 * MAX_BLOCK_BYTES) {
+    } else if (block.getByteCount() >= BlockPipeline.MAX_REUSED_BLOCK_BYTES) {
       flushFullBlock();
     }
+  }
+
+  /** Passes on the full blocks while the sender pauses, even within a row. */
+  void handleIdleInput() {
+    pipeline.releaseMemory();
   }
 
   /** Passes the last rows on, and throws if too many rows were rejected. */
@@ -167,7 +174,7 @@ final class RowBatcher implements RowConsumer {
       columnChanges.checkIgnoredKeys(mapping.getTable());
       columnChanges.checkPrecisions(mapping.getTable());
     }
-    flushRows();
+    pipeline.consumeThrough(block);
     report.checkFilterRatio(options.maxFilterRatio());
     missingKeys.checkAllRows();
   }
@@ -185,23 +192,18 @@ final class RowBatcher implements RowConsumer {
     return true;
   }
 
-  private static InputBlock createBlock(ColumnMapping mapping) {
-    return new InputBlock(mapping.getFields().names().size(), mapping.getFieldVariants().size());
-  }
-
   private void flushFullBlock() {
-    if (block.texts.getRowCount() == maxBlockRowCount || block.getByteCount() >= MAX_BLOCK_BYTES) {
-      flushRows();
+    if (block.texts.getRowCount() == maxBlockRowCount
+        || block.getByteCount() >= BlockPipeline.BLOCK_BYTES) {
+      pipeline.submitBlock(block);
+      block = pipeline.takeEmptyBlock(mapping);
       RequestControl.checkCurrent();
     }
   }
 
   private void flushRows() {
-    appendBlock(mapping.convertBlock(block, load));
-    if (block.getByteCount() > 2 * MAX_BLOCK_BYTES) {
-      block = createBlock(mapping); // One long row must not keep large arrays reachable.
-    }
-    block.clear();
+    pipeline.consumeThrough(block);
+    block = pipeline.takeEmptyBlock(mapping);
   }
 
   private void appendBlock(ConvertedBlock converted) {

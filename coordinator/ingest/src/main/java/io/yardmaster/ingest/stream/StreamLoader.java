@@ -17,7 +17,6 @@ import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.format.InputFormat;
-import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
 import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
 import io.yardmaster.ingest.stream.StreamLoadReply.Timing;
@@ -172,7 +171,7 @@ public final class StreamLoader {
                     columnHistory,
                     () -> isBodyComplete ? 0 : byteCount)
                 : null;
-        RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report);
+        RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report, loader.loads.getTransactionContext().workers());
         return loader
             .loads
             .createControl(loadRequest)
@@ -188,9 +187,12 @@ public final class StreamLoader {
     }
 
     private void readRows(
-        StreamLoadOptions options, InputFields fields, RowConsumer consumer, LoadMemory memory)
+        StreamLoadOptions options, InputFields fields, RowBatcher batcher, LoadMemory memory)
         throws IOException {
-      InputStream body = request.body().openStream(options.timeout(), memory::stopExpectingInput);
+      InputStream body = request.body().openStream(options.timeout(), () -> {
+ batcher.handleIdleInput();
+ memory.stopExpectingInput();
+ });
       memory.addDecoder(options.compression().getDecoderBytes());
       memory.expectInput(request.body().estimateLength());
       try (InputStream input =
@@ -205,7 +207,7 @@ public final class StreamLoader {
               }
             }
           }) {
-        options.format().readRows(input, fields, consumer);
+        options.format().readRows(input, fields, batcher);
       }
     }
 

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -107,6 +108,34 @@ class StreamLoadTest {
         .startsWith("Line 3: column id")
         .endsWith("[15000, z, bad]\n");
     assertThat(selectRows()).containsExactly("[1, X,, 12.00]");
+  }
+
+  /** The body exceeds the size from which workers convert its blocks. */
+  @Test
+  void largeLoadKeepsOrderOfRowsAndOfErrors() {
+    createTable("(id INT, revision INT) UNIQUE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4");
+    StringBuilder body = new StringBuilder();
+    List<String> expectedErrors = new ArrayList<>();
+    for (int line = 1; line <= 1_000_000; line++) {
+      if (line % 50_000 == 7 || line % 50_000 == 9) {
+        // The conversion rejects the first of these lines, and the reader the second.
+        body.append(line % 10 == 7 ? "1,bad\n" : "1\n");
+        expectedErrors.add("Line " + line);
+      } else {
+        body.append(line % 3_000).append(',').append(line).append('\n');
+      }
+    }
+
+    JsonNode reply = loadRows(body.toString(), "max_filter_ratio:0.1");
+
+    assertThat(curl.fetchText(reply.get("ErrorURL").asText()).lines())
+        .map(line -> line.substring(0, line.indexOf(':')))
+        .isEqualTo(expectedErrors);
+    assertThat(selectRows())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(997_001, 1_000_000)
+                .mapToObj(line -> "[%d, %d]".formatted(line % 3_000, line))
+                .toList());
   }
 
   @Test
