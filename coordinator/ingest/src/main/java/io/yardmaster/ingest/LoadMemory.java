@@ -78,6 +78,7 @@ public final class LoadMemory {
   private @Nullable RowHolder rowHolder;
   private long decoderBytes;
   private long spareBytes;
+  private Runnable spareMemoryReleaser = () -> {};
   private long indexBytes;
   private long textBytes;
   private long rowBytes;
@@ -120,6 +121,8 @@ public final class LoadMemory {
 
   /** Returns all memory that the load can spare, which a slow sender could hold for minutes. */
   public void stopExpectingInput() {
+    spareMemoryReleaser.run();
+    spareBytes = 0;
     if (rowHolder != null) {
       rowBytes = rowHolder.flushRows(pool.hasSpareMemory() ? DEFAULT_CHUNK_BYTES : MIN_FLUSH_BYTES);
     }
@@ -143,9 +146,9 @@ public final class LoadMemory {
     return true;
   }
 
-  public void releaseSpareBytes() {
-    shrinkTo(reservedBytes - spareBytes);
-    spareBytes = 0;
+  /** {@code releaser} drops what {@link #tryAddSpareBytes} has allowed, on the load's thread. */
+  public void setSpareMemoryReleaser(Runnable releaser) {
+    spareMemoryReleaser = releaser;
   }
 
   /**

@@ -79,11 +79,10 @@ final class BlockPipeline {
     }
   }
 
-  /** Returns the memory of parallel conversion, which an idle sender has no use for. */
+  /** Ends parallel conversion, until the load has proved large again. */
   void releaseMemory() {
     consumePendingBlocks();
     freeBlocks.clear();
-    load.getMemory().releaseSpareBytes();
     isParallel = false;
     inlineBytes = 0;
   }

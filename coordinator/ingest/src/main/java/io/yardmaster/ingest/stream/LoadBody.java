@@ -13,6 +13,9 @@ public interface LoadBody {
    */
   InputStream openStream(Duration timeout, Runnable stallListener);
 
+  /** Allows buffering {@code byteCount} more bytes, in up to twice as much memory. */
+  default void setReadAhead(int byteCount) {}
+
   /** Estimates the length in bytes from what has arrived so far. */
   long estimateLength();
 

@@ -162,8 +162,8 @@ final class RowBatcher implements RowConsumer {
     }
   }
 
-  /** Passes on the full blocks while the sender pauses, even within a row. */
-  void handleIdleInput() {
+  /** Passes on the blocks that workers hold. The reader may be within a row. */
+  void releaseSpareMemory() {
     pipeline.releaseMemory();
   }
 

@@ -43,6 +43,8 @@ public final class StreamLoader {
   /** Lets the last attempt of a repeated load report the cause of its refusal. */
   private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final int READ_AHEAD_BYTES = 1 << 20;
+
   private record TableName(String database, String table) {
     TableName(StreamLoadRequest request) {
       this(request.database(), request.table());
@@ -109,6 +111,8 @@ public final class StreamLoader {
     private long beginMillis;
     private long readMillis;
     private long byteCount;
+    private boolean hasReadAhead;
+    private long readAheadRetryOffset;
 
     Execution(StreamLoader loader, StreamLoadRequest request) {
       this.loader = loader;
@@ -189,10 +193,13 @@ public final class StreamLoader {
     private void readRows(
         StreamLoadOptions options, InputFields fields, RowBatcher batcher, LoadMemory memory)
         throws IOException {
-      InputStream body = request.body().openStream(options.timeout(), () -> {
- batcher.handleIdleInput();
- memory.stopExpectingInput();
- });
+      memory.setSpareMemoryReleaser(
+          () -> {
+            request.body().setReadAhead(0);
+            hasReadAhead = false;
+            batcher.releaseSpareMemory();
+          });
+      InputStream body = request.body().openStream(options.timeout(), memory::stopExpectingInput);
       memory.addDecoder(options.compression().getDecoderBytes());
       memory.expectInput(request.body().estimateLength());
       try (InputStream input =
@@ -204,10 +211,22 @@ public final class StreamLoader {
                 byteCount += readBytes;
                 memory.expectInput(request.body().estimateLength());
                 memory.addText(readBytes);
+                growReadAhead(memory);
               }
             }
           }) {
         options.format().readRows(input, fields, batcher);
+      }
+    }
+
+    /** Lets a sender that has shown a long body keep more of it on its way. */
+    private void growReadAhead(LoadMemory memory) {
+      if (!hasReadAhead && byteCount >= readAheadRetryOffset) {
+        readAheadRetryOffset = byteCount + READ_AHEAD_BYTES;
+        hasReadAhead =
+            request.body().estimateLength() > READ_AHEAD_BYTES
+                && memory.tryAddSpareBytes(2L * READ_AHEAD_BYTES);
+        request.body().setReadAhead(hasReadAhead ? READ_AHEAD_BYTES : 0);
       }
     }
 

@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.yardmaster.admission.RequestControl;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +19,26 @@ import org.jspecify.annotations.Nullable;
  * A body that is cut short ends in an {@link IOException}, never in a normal end of stream.
  */
 public final class RequestBody extends InputStream {
-  /** The connection stops reading from its socket while this many bytes are unread. */
+  /** The connection stops reading from its socket once this many bytes are unread, by default. */
   static final int MAX_BUFFERED_BYTES = 64 * 1024;
+
+  /** Smaller content is copied, because it may keep a whole receive buffer reachable. */
+  private static final int MIN_RETAINED_BYTES = MAX_BUFFERED_BYTES / 2;
 
   private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Runnable resumeReading;
   private final long startNanos = System.nanoTime();
 
-  /** Outside the heap, because it fills before admission knows the request. */
-  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  /** Outside the heap, because they fill before admission knows the request. None is empty. */
+  private final Deque<ByteBuf> buffers = new ArrayDeque<>(1);
+
+  /** Whether the last of {@link #buffers} is a copy, to which content can be appended. */
+  private boolean endsWithCopy;
+
+  private int unreadBytes;
+  private int maxUnreadBytes = MAX_BUFFERED_BYTES;
+  private boolean isFull;
 
   private Duration timeout = Duration.ofMinutes(1);
   private volatile Runnable stallListener = () -> {};
@@ -53,6 +64,14 @@ public final class RequestBody extends InputStream {
   /** Sets the time, from the start of the request, within which the whole body must arrive. */
   public synchronized void setTimeout(Duration timeout) {
     this.timeout = timeout;
+  }
+
+  /**
+   * Lets the connection buffer {@code byteCount} more bytes, so that both threads wake less often.
+   * They can keep twice as much memory reachable, for which the caller must account.
+   */
+  public synchronized void setReadAhead(int byteCount) {
+    maxUnreadBytes = MAX_BUFFERED_BYTES + byteCount;
   }
 
   /** {@code listener} runs on the reading thread when a read has waited long for the sender. */
@@ -105,14 +124,18 @@ public final class RequestBody extends InputStream {
     if (failure != null) {
       throw new IOException(failure);
     }
-    if (!buffer.isReadable()) {
-      freeBuffer();
+    ByteBuf buffer = buffers.peek();
+    if (buffer == null) {
       return -1;
     }
-    boolean wasFull = isFull();
     int byteCount = Math.min(length, buffer.readableBytes());
     buffer.readBytes(destination, offset, byteCount);
-    if (wasFull && !isFull()) {
+    unreadBytes -= byteCount;
+    if (!buffer.isReadable()) {
+      buffers.remove().release();
+    }
+    if (isFull && unreadBytes <= maxUnreadBytes / 2) {
+      isFull = false;
       resumeReading.run();
     }
     return byteCount;
@@ -121,7 +144,7 @@ public final class RequestBody extends InputStream {
   /** Returns false if the body has neither a byte, nor ended or failed, after {@code waitNanos}. */
   private synchronized boolean awaitInput(long waitNanos) throws InterruptedIOException {
     long waitStartNanos = System.nanoTime();
-    while (failure == null && !complete && !buffer.isReadable()) {
+    while (failure == null && !complete && unreadBytes == 0) {
       long nowNanos = System.nanoTime();
       long remainingNanos = timeout.toNanos() - (nowNanos - startNanos);
       if (remainingNanos <= 0) {
@@ -145,22 +168,38 @@ public final class RequestBody extends InputStream {
 
   synchronized void append(ByteBuf content, boolean last) {
     if (failure == null && content.isReadable()) {
-      if (buffer.maxCapacity() == 0) {
-        buffer = content.alloc().directBuffer(content.readableBytes());
-      }
-      buffer.discardReadBytes().writeBytes(content);
+      unreadBytes += content.readableBytes();
+      isFull |= unreadBytes >= maxUnreadBytes;
+      addContent(content);
     }
-    if (estimatedLength == 0 && isFull()) {
+    if (estimatedLength == 0 && isFull) {
       estimatedLength = Long.MAX_VALUE;
     }
     complete = last;
     notifyAll();
   }
 
+  private void addContent(ByteBuf content) {
+    int length = content.readableBytes();
+    if (length >= MIN_RETAINED_BYTES) {
+      buffers.add(content.retainedSlice());
+    } else if (endsWithCopy
+        && !buffers.isEmpty()
+        && buffers.getLast().writerIndex() + length <= MAX_BUFFERED_BYTES) {
+      buffers.getLast().writeBytes(content);
+    } else {
+      buffers.add(content.alloc().directBuffer(length).writeBytes(content));
+    }
+    endsWithCopy = length < MIN_RETAINED_BYTES;
+  }
+
   /** Discards the buffered and all later bytes, and makes reads fail with {@code message}. */
   synchronized void fail(String message) {
     failure = message;
-    freeBuffer();
+    buffers.forEach(ByteBuf::release);
+    buffers.clear();
+    unreadBytes = 0;
+    isFull = false;
     notifyAll();
   }
 
@@ -170,17 +209,11 @@ public final class RequestBody extends InputStream {
   }
 
   synchronized boolean isFull() {
-    return buffer.readableBytes() >= MAX_BUFFERED_BYTES;
+    return isFull;
   }
 
   /** Returns whether the last byte has arrived. */
   public synchronized boolean isComplete() {
     return complete;
-  }
-
-  /** The request may wait seconds for its reply, and nothing accounts for this memory meanwhile. */
-  private void freeBuffer() {
-    buffer.release();
-    buffer = Unpooled.EMPTY_BUFFER;
   }
 }

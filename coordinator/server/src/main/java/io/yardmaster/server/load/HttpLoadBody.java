@@ -15,6 +15,11 @@ record HttpLoadBody(RequestBody body) implements LoadBody {
   }
 
   @Override
+  public void setReadAhead(int byteCount) {
+    body.setReadAhead(byteCount);
+  }
+
+  @Override
   public long estimateLength() {
     return body.estimateLength();
   }
