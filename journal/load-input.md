@@ -21,8 +21,8 @@ threads are not preempted, so a large load parks after each batch.
 | FastCSV | Custom line delimiters, an escape character |
 
 So lines are split first, on bytes, which JSON by line needs anyway and which confines an error to
-its row. FastCSV parses the records that contain the quote character, with escapes masked. A record
-without one has no CSV grammar and is split at the separator.
+its row. At first FastCSV parsed the records with quotes, with escapes masked. [load-parsing.md](load-parsing.md)
+tells why the project now has tokenizers of its own.
 
 ## Ambiguity
 

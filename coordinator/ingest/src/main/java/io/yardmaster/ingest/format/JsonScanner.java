@@ -114,7 +114,13 @@ final class JsonScanner extends InputBuffer {
       throw createError("a key in double quotes");
     }
     int start = output.length;
+    boolean valueHasUnpairedSurrogate = hasUnpairedSurrogate;
+    hasUnpairedSurrogate = false;
     readString(output);
+    if (hasUnpairedSurrogate) {
+      throw new JsonSyntaxException("a key has an unpaired surrogate", /* exceedsLimit= */ false);
+    }
+    hasUnpairedSurrogate = valueHasUnpairedSurrogate;
     if (output.length - start > MAX_KEY_BYTES) {
       throw new JsonSyntaxException(
           "a key exceeds maxKeyBytes=" + MAX_KEY_BYTES, /* exceedsLimit= */ true);

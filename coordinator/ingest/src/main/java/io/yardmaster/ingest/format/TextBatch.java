@@ -60,6 +60,12 @@ public final class TextBatch {
     return new TextColumn(text.bytes, cells, columnIndex, columnCount, rowCount);
   }
 
+  /** Drops the spare capacity. */
+  public void trimArrays() {
+    text.bytes = Arrays.copyOf(text.bytes, text.length + Words.PADDING_BYTES);
+    cells = Arrays.copyOf(cells, rowCount * columnCount);
+  }
+
   /** Removes all rows, and keeps the arrays. */
   public void clear() {
     text.length = 0;

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.row;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 
+import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Vector;
@@ -52,10 +53,30 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
       return parseTexts(TextColumn.copyOf(values), selection);
     }
     VectorBuilder converted = new VectorBuilder(type, values.size());
+    boolean hasSameType = values.getType().equals(type);
     for (int row = 0; row < values.size(); row++) {
-      converted.appendObject(convertValue(values.getObject(row), values.getType(), row, selection));
+      if (!hasSameType || values.isNull(row) || !tryAppendSlot(values, row, converted)) {
+        converted.appendObject(
+            convertValue(values.getObject(row), values.getType(), row, selection));
+      }
     }
     return converted.build();
+  }
+
+  /** Appends a DATETIME, FLOAT or DOUBLE of the column's own type, if it fits. */
+  private boolean tryAppendSlot(Vector values, int row, VectorBuilder converted) {
+    long slot = values.getLong(row);
+    boolean fits;
+    if (values.getType().getKind() == TypeKind.DATETIME) {
+      slot = ColumnValues.roundMicros(slot, column.getDatetimePrecision());
+      fits = slot <= Dates.MAX_MICROS;
+    } else {
+      fits = Double.isFinite(values.getDouble(row));
+    }
+    if (fits) {
+      converted.appendLong(slot);
+    }
+    return fits;
   }
 
   private Vector parseTexts(TextColumn texts, RowSelection selection) {

@@ -51,8 +51,7 @@ final class BlockPipeline {
   /** The consumer receives {@code block} in this call or a later one. */
   void submitBlock(InputBlock block) {
     if (!isParallel && inlineBytes >= MIN_PARALLEL_BYTES) {
-      isParallel =
-          load.getMemory().tryAddSpareBytes(MAX_PENDING_BLOCK_COUNT * PENDING_BLOCK_BYTES);
+      isParallel = load.getMemory().tryAddSpareBytes(MAX_PENDING_BLOCK_COUNT * PENDING_BLOCK_BYTES);
     }
     if (!isParallel || block.getByteCount() > MAX_REUSED_BLOCK_BYTES) {
       consumeThrough(block);

@@ -165,6 +165,7 @@ final class RowBatcher implements RowConsumer {
   /** Passes on the blocks that workers hold. The reader may be within a row. */
   void releaseSpareMemory() {
     pipeline.releaseMemory();
+    block.texts.trimArrays();
   }
 
   /** Passes the last rows on, and throws if too many rows were rejected. */

@@ -175,7 +175,14 @@ public final class StreamLoader {
                     columnHistory,
                     () -> isBodyComplete ? 0 : byteCount)
                 : null;
-        RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report, loader.loads.getTransactionContext().workers());
+        RowBatcher batcher =
+            new RowBatcher(
+                mapping,
+                columnChanges,
+                load,
+                options,
+                report,
+                loader.loads.getTransactionContext().workers());
         return loader
             .loads
             .createControl(loadRequest)

@@ -84,7 +84,8 @@ class CsvPropertyTest {
     for (int index = 0; index < value.length(); index++) {
       char character = value.charAt(index);
       if (character == quoting.enclose()) {
-        text.append(quoting.escape() == null || random.nextBoolean() ? character : quoting.escape());
+        text.append(
+            quoting.escape() == null || random.nextBoolean() ? character : quoting.escape());
       } else if (quoting.escape() != null && character == quoting.escape()) {
         text.append(character);
       }

@@ -84,7 +84,9 @@ class JsonPropertyTest {
               body.toString().lines().count() + 1,
               RecordedRows.NAMES.stream().map(name -> formatValue(row.get(name))).toList()));
       ObjectWriter writer =
-          byLine || random.nextBoolean() ? JACKSON.writer() : JACKSON.writerWithDefaultPrettyPrinter();
+          byLine || random.nextBoolean()
+              ? JACKSON.writer()
+              : JACKSON.writerWithDefaultPrettyPrinter();
       writer = random.nextBoolean() ? writer : writer.with(JsonWriteFeature.ESCAPE_NON_ASCII);
       body.append(writer.writeValueAsString(row)).append(random.nextBoolean() ? "\n" : "\r\n");
     }

@@ -72,7 +72,9 @@ final class RecordedRows implements RowConsumer {
             IntStream.range(0, NAMES.size())
                 .mapToObj(
                     field ->
-                        row.isPresent(field) ? batch.getColumn(field).toVector().getText(0) : MISSING)
+                        row.isPresent(field)
+                            ? batch.getColumn(field).toVector().getText(0)
+                            : MISSING)
                 .toList()));
   }
 
