@@ -17,7 +17,7 @@ import io.yardmaster.protocol.RowsetInfo;
  * @param stagedCount the replicas that have the transaction staged
  * @param completeStagedCount the complete replicas that have it staged
  * @param completeUnstagedCount the other complete replicas
- * @param unknownCount the current replicas that may be unreached or corrupt
+ * @param unknownCount the current replicas that may be unreached, corrupt, or listed as quarantined
  */
 record PublishEvidence(
     int majority,
@@ -52,7 +52,7 @@ record PublishEvidence(
         stagedCount,
         completeStagedCount,
         completeUnstagedCount,
-        unreachedNodeCount + observed.countCorruptReplicas(bucket));
+        unreachedNodeCount + observed.unusableReplicas().get(bucket).size());
   }
 
   boolean provesUnpublished() {

@@ -50,6 +50,14 @@ class RetiredReplicaRecoveryTest {
           1, old,                                                   1,  2, TOO_FEW_REPLICAS
           3, old old old,                                           2,  2, TOO_FEW_REPLICAS
           3, old old merged+corrupt,                                1,  2, TOO_FEW_REPLICAS
+          # OPERATOR-50
+          3, merged+quarantined old old,                            1,  2, TOO_FEW_REPLICAS
+          3, merged+quarantined merged+quarantined old old,         0,  2, TOO_FEW_REPLICAS
+          3, merged+corrupt merged+corrupt old old,                 0,  2, TOO_FEW_REPLICAS
+          1, merged+quarantined old,                                0,  2, TOO_FEW_REPLICAS
+          3, merged+staged+quarantined merged+staged merged merged, 0,  9, AMBIGUOUS_TRANSACTION
+          3, published+quarantined old+staged old+staged old,       0,  3, ''
+          3, old+quarantined old old,                               1,  2, ''
           # OPERATOR-47
           3, old merged merged+staged merged+staged,                0, 10, ''
           3, old old old merged+staged merged+staged,               1, 10, ''
@@ -151,8 +159,7 @@ class RetiredReplicaRecoveryTest {
       replicas.add(createReplica(partitionId, replicas.size() + 1L, state));
     }
     Tablet tablet =
-        new Tablet(
-            partitionId + 1, listReplicas(partitionId, replicationFactor, ReplicaState.VOTING));
+        new Tablet(partitionId + 1, listReplicas(partitionId, replicationFactor, ReplicaState.VOTING).stream().map(replica -> replica.nodeId() <= replicaStates.size() && replicaStates.get((int) replica.nodeId() - 1).contains("quarantined") ? replica.withState(ReplicaState.QUARANTINED) : replica).toList());
     return joinReplicas(
         partitionId,
         new TabletLayout(0, replicationFactor, List.of(tablet)),
