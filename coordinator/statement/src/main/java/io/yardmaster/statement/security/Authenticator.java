@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
@@ -53,6 +54,7 @@ public final class Authenticator {
   private final Map<String, ByteString> initialRootCredentials;
   private final Ticker ticker;
   private final LoginThrottle throttle;
+  private final OutdatedPasswords outdatedPasswords = new OutdatedPasswords();
   private final Counter failureCounter;
   private final Cache<Map<String, ByteString>, Map<ScrambleScheme, byte[]>> verifierCache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CREDENTIALS).build();
@@ -130,7 +132,7 @@ public final class Authenticator {
       Login login = new Login(localImage.get(), user, address, /* isCurrent= */ true);
       // A mismatch takes the barrier below, since the account may have changed a moment ago.
       if (!throttle.isThrottled(login.identity) && login.matchesVerifier(password)) {
-        return CompletableFuture.completedFuture(login.finishAttempt(true));
+        return CompletableFuture.completedFuture(login.finishAttempt(true, /* isGuess= */ true));
       }
     }
     return beginLogin(user, address).thenCompose(login -> login.verifyPassword(password));
@@ -181,6 +183,9 @@ public final class Authenticator {
           account.isPresent() && !(isRoot && credentials.isEmpty() && !address.isLoopbackAddress());
       verifiers =
           credentials.isEmpty() ? Map.of() : verifierCache.get(credentials, codec::decodeVerifiers);
+      if (account.isPresent()) {
+        outdatedPasswords.recordVerifiers(user, credentials, verifiers);
+      }
     }
 
     /** Returns false if the account needs another scheme, or {@link #verifyPassword}. */
@@ -191,20 +196,40 @@ public final class Authenticator {
     public Identity verifyScramble(ScrambleScheme scheme, byte[] nonce, byte[] response) {
       checkThrottle();
       byte[] verifier = verifiers.get(scheme);
-      return finishAttempt(
+      boolean matches =
           verifier == null
               ? credentials.isEmpty() && response.length == 0
-              : scheme.isValidResponse(verifier, nonce, response));
+              : scheme.isValidResponse(verifier, nonce, response);
+      boolean isOutdated =
+          !matches
+              && admitted
+              && outdatedPasswords.matchesPreviousPassword(
+                  identity.user(),
+                  (previousScheme, previous) ->
+                      previousScheme == scheme
+                          && scheme.isValidResponse(previous, nonce, response));
+      return finishAttempt(matches, !isOutdated);
     }
 
     /** Throws at once if the login is throttled. */
     public CompletableFuture<Identity> verifyPassword(String password) {
       checkThrottle();
+      HashCode attempt = outdatedPasswords.hashAttempt(identity, admitted, credentials, password);
+      if (outdatedPasswords.wasRejected(attempt)) {
+        return CompletableFuture.completedFuture(false)
+            .thenApply(_ -> finishAttempt(false, /* isGuess= */ false));
+      }
       CompletableFuture<Boolean> matches =
           canVerifyScramble(ScrambleScheme.NATIVE)
               ? CompletableFuture.completedFuture(matchesVerifier(password))
               : CompletableFuture.supplyAsync(() -> verifySaltedHash(password), hashExecutor);
-      return matches.thenApply(this::finishAttempt);
+      return matches.thenApply(
+          passwordMatches -> {
+            if (!(admitted && passwordMatches)) {
+              outdatedPasswords.recordRejection(attempt);
+            }
+            return finishAttempt(passwordMatches, /* isGuess= */ true);
+          });
     }
 
     private boolean matchesVerifier(String password) {
@@ -239,12 +264,14 @@ public final class Authenticator {
       }
     }
 
-    private Identity finishAttempt(boolean passwordMatches) {
+    private Identity finishAttempt(boolean passwordMatches, boolean isGuess) {
       if (admitted && passwordMatches) {
         throttle.recordSuccess(identity);
         return identity;
       }
-      throttle.recordFailure(identity, admitted);
+      if (isGuess) {
+        throttle.recordFailure(identity, admitted);
+      }
       failureCounter.increment();
       AuditLog.recordLogin(identity, ErrorCode.AUTHENTICATION_FAILED.name());
       // The adoption may yet bring this account or password.

@@ -1,8 +1,10 @@
 package io.yardmaster.statement.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.common.CoordinatorSettings;
@@ -53,6 +55,34 @@ class AuthenticatorTest {
 
     assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
     assertThat(canLogIn("loader", "secret", LOCAL)).isFalse();
+  }
+
+  @Test
+  void acceptsCorrectPasswordBesideClientThatRepeatsOneWrongPassword() {
+    storeUser("%", codec);
+    for (int attempt = 0; attempt < 2 * LoginThrottle.ADDRESS_BURST; attempt++) {
+      assertThat(canLogIn("loader", "outdated", REMOTE)).isFalse();
+    }
+
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+    changePassword("outdated");
+    assertThat(canLogIn("loader", "outdated", REMOTE)).isTrue();
+  }
+
+  @Test
+  void acceptsNewPasswordBesideMysqlClientThatHasThePreviousOne() {
+    storeUser("%", codec);
+    assertThat(canLogInWithScramble("secret", 0)).isTrue();
+    changePassword("rotated");
+    for (int attempt = 0; attempt < 2 * LoginThrottle.ADDRESS_BURST; attempt++) {
+      assertThat(canLogInWithScramble("secret", attempt)).isFalse();
+    }
+
+    assertThat(canLogInWithScramble("rotated", 0)).isTrue();
+    for (int attempt = 0; attempt < LoginThrottle.USER_BURST; attempt++) {
+      assertThat(canLogInWithScramble("guess" + attempt, attempt)).isFalse();
+    }
+    assertThat(canLogInWithScramble("rotated", 0)).isFalse();
   }
 
   @Test
@@ -158,6 +188,30 @@ class AuthenticatorTest {
                 encoder.encodePassword("secret", EnumSet.allOf(ScrambleScheme.class)))
             .build();
     storeAccount(user);
+  }
+
+  private void changePassword(String password) {
+    storeAccount(
+        getLoader().toBuilder()
+            .putAllCredentials(codec.encodePassword(password, EnumSet.allOf(ScrambleScheme.class)))
+            .build());
+  }
+
+  /** Answers as mysql_native_password does. */
+  @SuppressWarnings("deprecation") // The protocol requires SHA-1.
+  private boolean canLogInWithScramble(String password, int nonceNumber) {
+    byte[] nonce = "%020d".formatted(nonceNumber).getBytes(UTF_8);
+    byte[] response = Hashing.sha1().hashString(password, UTF_8).asBytes();
+    byte[] verifier = Hashing.sha1().hashBytes(response).asBytes();
+    byte[] mask = Hashing.sha1().newHasher().putBytes(nonce).putBytes(verifier).hash().asBytes();
+    for (int i = 0; i < mask.length; i++) {
+      response[i] ^= mask[i];
+    }
+    return authenticator
+        .beginLogin("loader", REMOTE)
+        .thenApply(login -> login.verifyScramble(ScrambleScheme.NATIVE, nonce, response))
+        .handle((_, failure) -> failure == null)
+        .join();
   }
 
   private Account getLoader() {

@@ -23,7 +23,7 @@ class ConcurrencyKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "RD3: wrong passwords lock out the same user at the same address",
+      value = "RD3: guessed passwords lock out the same user at the same address",
       withExceptions = KnownIssueError.class)
   void acceptsCorrectPasswordBesideFailedLogins() {
     startCluster(1, 3);
@@ -31,10 +31,11 @@ class ConcurrencyKnownIssuesTest {
         "CREATE USER $db IDENTIFIED BY 'correct'", "GRANT SELECT_PRIV ON $db.* TO $db");
     AtomicInteger failureCount = new AtomicInteger();
     Runnable failedLogin =
-        () -> {
-          failureCount.incrementAndGet();
-          database.withOwnUser("wrong").client().fetchText("/api/backends", TIMEOUT);
-        };
+        () ->
+            database
+                .withOwnUser("guess" + failureCount.incrementAndGet())
+                .client()
+                .fetchText("/api/backends", TIMEOUT);
     try (var _ = new RepeatedRequests(8, Duration.ofMillis(50), failedLogin)) {
       Polling.requireWithin(TIMEOUT, "300 failed logins", () -> failureCount.get() > 300);
       for (int attempt = 0; attempt < 50; attempt++) {

@@ -16,6 +16,7 @@ import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.testing.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,11 +133,14 @@ class LoadSecurityTest {
   /** Clients drop a batch that gets HTTP 200 without a status, and retry after a 503. */
   @Test
   void throttledLoginIsRetryable() {
-    Curl mistyped = new Curl(loader.baseUrl(), createDisposableUser() + ":wrong");
+    String user = createDisposableUser();
 
     assertThat(
-            Stream.generate(() -> mistyped.fetchText("/api/backends", "-i"))
-                .limit(30)
+            IntStream.range(0, 30)
+                .mapToObj(
+                    attempt ->
+                        new Curl(loader.baseUrl(), user + ":guess" + attempt)
+                            .fetchText("/api/backends", "-i"))
                 .filter(reply -> reply.contains("too many failed logins"))
                 .findFirst()
                 .orElseThrow())
