@@ -17,6 +17,11 @@ public interface ClusterHealth {
   /** Returns the last status from the master; refreshed four times a second. */
   ClusterStatus getStatus();
 
+  /** Returns the epoch in which {@link #getStatus} was requested, or 0 if it is not current. */
+  default long getStatusEpoch() {
+    return 0;
+  }
+
   /** Returns false if {@link #getStatus} is too old to show to an operator, or still empty. */
   default boolean isStatusCurrent() {
     return false;

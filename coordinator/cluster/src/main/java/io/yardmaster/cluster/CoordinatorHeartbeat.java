@@ -33,6 +33,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
       ClusterStatus status,
       LongSet deadNodeIds,
       List<CoordinatorStatus> liveCoordinators,
+      long epoch,
       long expiryNanos) {}
 
   private final CoordinatorStatus ownStatus;
@@ -74,7 +75,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             .build();
     view =
         new View(
-            ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus), loop.nanoTime());
+            ClusterStatus.getDefaultInstance(),
+            LongSet.of(),
+            List.of(ownStatus),
+            /* epoch= */ 0,
+            loop.nanoTime());
     reachability = new NodeReachability(metadata, storageClient, this::getStatus, loop);
   }
 
@@ -96,6 +101,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   @Override
   public ClusterStatus getStatus() {
     return view.status();
+  }
+
+  @Override
+  public long getStatusEpoch() {
+    return isStatusCurrent() ? view.epoch() : 0;
   }
 
   @Override
@@ -146,10 +156,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
                     && !isIsolatedFromNodes()
                     && MinimumFeatureLevel.isReached(metadata.getImage()));
     request.setAlert(describeAlerts());
+    long epoch = metadata.getImage().epoch();
     digester.pollDigest().ifPresent(request::setDigest);
     channel
         .call(MasterMethods.HEARTBEAT, request.build(), TIMEOUT, TIMEOUT)
-        .thenAcceptAsync(this::updateView, loop)
+        .thenAcceptAsync(status -> updateView(status, epoch), loop)
         .whenComplete((_, _) -> loop.schedule(INTERVAL, this::sendHeartbeat));
   }
 
@@ -165,7 +176,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
         .collect(Collectors.joining("; "));
   }
 
-  private void updateView(ClusterStatus status) {
+  private void updateView(ClusterStatus status, long epoch) {
     digester
         .findDivergence(status.getCoordinatorsList(), journal.getMembership().voters())
         .ifPresent(journal::stopDivergedMember);
@@ -186,6 +197,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             status,
             new LongOpenHashSet(deadNodeIds),
             List.copyOf(liveCoordinators.values()),
+            epoch,
             loop.nanoTime() + MAX_STATUS_AGE.toNanos());
     reachedDeadNodeIds.retainAll(view.deadNodeIds());
     if (deadNodeIds.length > 0) {

@@ -67,6 +67,33 @@ class ConsoleTest {
     checkLostCoordinator();
   }
 
+  @Test
+  void resumedMasterDoesNotShowItsOldStateAsCurrent() throws IOException {
+    Polling.requireWithin(
+        TIMEOUT, "two live nodes", () -> master.client().fetchHealth().onlineNodeCount() == 2);
+    master.client().executeSql("SELECT 1");
+    HostAndPort address = HostAndPort.fromString(master.client().httpAddress());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      cluster.getProcess(master).pause();
+      cluster.getProcess(cluster.getNodes().getFirst()).kill();
+      Polling.requireWithin(
+          TIMEOUT,
+          "a new master that misses the node",
+          () -> client.fetchHealth().onlineNodeCount() == 1);
+      socket
+          .getOutputStream()
+          .write(
+              "GET /console/overview HTTP/1.1\r\nHost: test\r\nAuthorization: %s\r\nConnection: close\r\n\r\n"
+                  .formatted(client.formatAuthorizationHeader())
+                  .getBytes(UTF_8));
+
+      cluster.getProcess(master).resume();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsAnyOf("\"alive\":false", "\"confirmed\":false", "NO_LEADER");
+    }
+  }
+
   private void checkSignIn() {
     browser.findElement(By.cssSelector("#sign-in button")).click();
     waitForText("#summary", "2 of 2 nodes alive");

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -69,9 +70,18 @@ public final class ConsoleRoutes {
     router.addRoute("GET", "/console/label", authentication.requireUser(this::getLabelHistory));
   }
 
-  /** Takes no read barrier, because an operator needs it most when there is no master. */
+  /**
+   * Answers even if its read barrier fails, because an operator needs it most when there is no
+   * master.
+   */
   private CompletableFuture<HttpReply> getOverview(HttpCall call, Identity identity) {
     identity.checkGlobalPrivilege(cluster.metadata().getImage(), Privilege.ADMIN_PRIV);
+    CompletableFuture<Boolean> barrier =
+        cluster
+            .metadata()
+            .awaitCatchUp()
+            .handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     var activities = callCoordinators(GET_ACTIVITY, Activity.class);
     CompletableFuture<Map<String, TrafficCounters.Totals>> traffic =
         callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class);
@@ -86,6 +96,7 @@ public final class ConsoleRoutes {
     return HttpReply.ofSuccess(
             Overview.collect(
                 cluster,
+                barrier.join(),
                 activities.join(),
                 traffic.join(),
                 Lists.transform(failedLoads, FailedLoad::fromIncident)))

@@ -26,12 +26,15 @@ import org.jspecify.annotations.Nullable;
  * Everything that one refresh of the console shows.
  *
  * @param statusTimeMillis when the master last heard from a node; 0 if unknown
+ * @param confirmed whether the current master has confirmed the epoch and sent the state of the
+ *     nodes
  */
 record Overview(
     long timeMillis,
     long statusTimeMillis,
     String ownName,
     JournalStatus journal,
+    boolean confirmed,
     long epoch,
     List<CoordinatorRow> coordinators,
     List<NodeRow> nodes,
@@ -64,10 +67,12 @@ record Overview(
 
   static Overview collect(
       ClusterContext cluster,
+      boolean hasPassedBarrier,
       Map<String, Activity> activitiesByAddress,
       Map<String, TrafficCounters.Totals> trafficByAddress,
       List<FailedLoad> failedLoads) {
     MetadataImage image = cluster.metadata().getImage();
+    long statusEpoch = cluster.health().getStatusEpoch();
     ClusterStatus status = cluster.health().getStatus();
     RepairStatus repair = status.getRepair();
     return new Overview(
@@ -78,6 +83,7 @@ record Overview(
             .orElse(0),
         cluster.settings().get(CoordinatorSettings.NAME),
         cluster.health().getJournalStatus(),
+        hasPassedBarrier && statusEpoch == image.epoch(),
         image.epoch(),
         status.getCoordinatorsList().stream()
             .map(

@@ -77,7 +77,7 @@ final class StreamLoadRoutes {
                 (body, ownsLabel) ->
                     authentication.requireUser(
                         (call, identity) -> runLoad(call, identity, body, ownsLabel),
-                        loader::recordRefusal),
+                        this::recordRefusal),
                 loadMemory)));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
@@ -87,7 +87,7 @@ final class StreamLoadRoutes {
     if (call.findHeader("content-length")
         .or(() -> call.findHeader("transfer-encoding"))
         .isEmpty()) {
-      loader.recordRefusal();
+      recordRefusal();
       // HTTP gives such a request an empty body, which would use up the label.
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
@@ -111,6 +111,11 @@ final class StreamLoadRoutes {
               recordLoad(request, identity, reply);
               return toHttpReply(request, reply, call.encrypted());
             });
+  }
+
+  private void recordRefusal() {
+    loader.recordRefusal();
+    diagnostics.traffic().countFailedLoad();
   }
 
   private Map<String, String> addDefaultHeaders(Map<String, String> headers) {

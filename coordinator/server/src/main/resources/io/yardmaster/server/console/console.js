@@ -22,6 +22,13 @@ const LABEL_MEANINGS = {
   ABORTED: "It had no effect, and the label can be used again.",
 };
 
+const ROW_STATE_MEANINGS = {
+  REMOVED: "It was loaded, but TRUNCATE, DROP or a replacement has removed its rows. Sending it again loads nothing.",
+  PARTLY_REMOVED: "It was loaded, but some of its partitions were truncated or dropped since. Sending it again loads nothing.",
+  POSSIBLY_REMOVED: "It was loaded, but TRUNCATE or DROP PARTITION may have removed its rows. Sending it again loads nothing.",
+  OTHER_TABLE: "It was loaded into a table that another one has replaced since. Sending it again loads nothing.",
+};
+
 const rateHistories = { loads: [], queries: [] };
 let authorization; // Only in memory: a browser writes sessionStorage to disk.
 let pollTimer;
@@ -36,7 +43,7 @@ let selectedNodeIndex;
 const find = (selector) => document.querySelector(selector);
 const setText = (selector, text) => updateText(find(selector), text);
 const formatTime = (millis) => new Date(millis).toLocaleString("sv");
-const hasMaster = () => ["LEADER", "FOLLOWER", "OBSERVER"].includes(overview.journal.state);
+const hasMaster = () => overview.confirmed;
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 
 function formatMillis(millis) {
@@ -211,7 +218,7 @@ function* listAlerts() {
   const { coordinators, journal, statusTimeMillis, tables, timeMillis } = overview;
   if (!hasMaster()) {
     const age = statusTimeMillis ? `${formatMillis(timeMillis - statusTimeMillis)} old` : "unknown";
-    yield `No master (${journal.state}): ${journal.detail || "an election is running, or a majority is unreachable"}. ` +
+    yield `No master has confirmed this page (${journal.state}): ${journal.detail || "an election is running, or a majority is unreachable"}. ` +
       `The state of nodes, tablets and repair is ${age}.`;
   }
   if (timeMillis - failover?.latestMillis < FAILOVER_NOTICE_MILLIS) {
@@ -319,12 +326,12 @@ function signOut(message) {
   showPage({ isSignedIn: false });
 }
 
-function describeLabel({ state, txnId, table, partitionCount, timeMillis, abortReason, lastFailure }) {
+function describeLabel({ state, rowState, txnId, table, partitionCount, timeMillis, abortReason, lastFailure }) {
   const transaction = txnId === 0 ? "" :
     ` Transaction ${txnId}, table ${table}, partitions: ${partitionCount}, ${formatTime(timeMillis)}. ${abortReason}`;
   const failure = !lastFailure ? "" :
     ` An attempt by ${lastFailure.user} at ${lastFailure.client} failed at ${formatTime(lastFailure.timeMillis)}: ${lastFailure.reason}`;
-  return `${state}. ${LABEL_MEANINGS[state]}${transaction}${failure}`;
+  return `${state}. ${ROW_STATE_MEANINGS[rowState] ?? LABEL_MEANINGS[state]}${transaction}${failure}`;
 }
 
 function lookUpLabel(fields) {

@@ -4,9 +4,11 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +58,44 @@ class ConsoleRefreshTest {
             });
 
     assertThat(isCounted).as("rate=%s", readText("#loads .rate")).isTrue();
+  }
+
+  @Test
+  void saysThatRowsOfLabelWereRemoved() {
+    database.loadRows("scans", "1", "label:batch");
+    browser.findElement(By.name("database")).sendKeys(database.name());
+    browser.findElement(By.name("label")).sendKeys("batch\n");
+    waitForText("#label-history", "Its rows are visible");
+
+    database.executeSql("TRUNCATE TABLE scans");
+
+    assertTextAppears("#label-history", "has removed its rows");
+    assertThat(readText("#label-history")).doesNotContain("Its rows are visible");
+  }
+
+  @Test
+  void countsLoadsWithWrongPassword() {
+    CoordinatorClient client = database.client();
+    CoordinatorClient outdatedClient =
+        new CoordinatorClient(client.mysqlAddress(), client.httpAddress(), "root", "outdated");
+
+    boolean isCounted =
+        Polling.waitUntil(
+            REFRESH_TIMEOUT,
+            () -> {
+              outdatedClient.sendStreamLoad(database.name(), "scans", Map.of(), "1");
+              return readText("#loads .failures").matches(".*[1-9].*");
+            });
+
+    assertThat(isCounted).isTrue();
+  }
+
+  @Test
+  void namesNoMasterThatIsUnconfirmed() {
+    browser.executeScript(
+        "const fetchOriginal = fetch; window.fetch = async (...request) => { const reply = await (await fetchOriginal(...request)).json(); reply.data.confirmed = false; return Response.json(reply); }");
+
+    assertTextAppears("#summary", "No master");
   }
 
   @Test
