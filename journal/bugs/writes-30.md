@@ -11,3 +11,8 @@
 - **Remains.** The retry looks like a valid batch if the failure was a lost connection, if it goes to another host, or if the load has no
   generated label: with `group_commit` or `doris.sink.properties.label`. The latter also hides the connector from the fix for WRITES-29,
   because its other headers are those of any Java client. `SparkReplyTest.refusesRetryWithoutCookie` is expected to fail.
+
+## Connector 26.1.0
+
+Its labels end in a sequence number, so it was not recognized, and its failed loads got status 200 and no cookie. The pattern now allows that suffix, and two cases of `SparkReplyTest` failed before.
+That release was not run; the label format is from a reading of its source.

@@ -131,22 +131,27 @@ public record ObservedPartition(
   }
 
   /** Counts the corrupt and quarantined replicas that have a version above the committed one. */
-int countUnusableReplicasAhead(int bucket) {
-return (int) unusableReplicas.get(bucket).stream().filter(replica -> isAhead(bucket, replica)).count();
-}
+  int countUnusableReplicasAhead(int bucket) {
+    return (int)
+        unusableReplicas.get(bucket).stream().filter(replica -> isAhead(bucket, replica)).count();
+  }
 
-/**
- * Counts the unusable replicas that may hold a later load. A quarantined one can have returned to service after the export, but unless it is corrupt, its version is reliable.
- */
-int countPossibleHoldersOfLaterLoad(int bucket) {
-return (int) unusableReplicas.get(bucket).stream().filter(replica -> replica.info().getCorrupt() || isAhead(bucket, replica)).count();
-}
+  /**
+   * Counts the unusable replicas that may hold a later load. A quarantined one can have returned to
+   * service after the export, but unless it is corrupt, its version is reliable.
+   */
+  int countPossibleHoldersOfLaterLoad(int bucket) {
+    return (int)
+        unusableReplicas.get(bucket).stream()
+            .filter(replica -> replica.info().getCorrupt() || isAhead(bucket, replica))
+            .count();
+  }
 
-private boolean isAhead(int bucket, StoredReplica replica) {
-return replica.info().getMaxVersion() > partition.getCommittedTabletVersion(bucket);
-}
+  private boolean isAhead(int bucket, StoredReplica replica) {
+    return replica.info().getMaxVersion() > partition.getCommittedTabletVersion(bucket);
+  }
 
-/** Returns whether a corrupt or quarantined replica has published a load. */
+  /** Returns whether a corrupt or quarantined replica has published a load. */
   boolean hasLoadedUnusableReplica() {
     return unusableReplicas.values().stream()
         .anyMatch(replica -> replica.info().getMaxVersion() > Partition.INITIAL_VERSION);

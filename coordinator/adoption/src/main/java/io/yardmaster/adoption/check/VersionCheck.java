@@ -51,10 +51,12 @@ record VersionCheck(
               "tablet_id=%d of %s has %d usable replicas; the others may hold a later visible version",
               layout.getTabletId(bucket), observed, observed.usableReplicas().get(bucket).size()));
     } else if (observed.countUnusableReplicasAhead(bucket) >= observed.getReplicationMajority()) {
-findings.add(Kind.TOO_FEW_REPLICAS.createFinding(
-"only corrupt or quarantined replicas of tablet_id=%d of %s have a version above %d, and they are enough to have made it visible",
-layout.getTabletId(bucket), observed, partition.getCommittedTabletVersion(bucket)));
-} else if (unreachedDestinationCount > 0 && unreachedDestinationCount + observed.countPossibleHoldersOfLaterLoad(bucket)
+      findings.add(
+          Kind.TOO_FEW_REPLICAS.createFinding(
+              "only corrupt or quarantined replicas of tablet_id=%d of %s have a version above %d, and they are enough to have made it visible",
+              layout.getTabletId(bucket), observed, partition.getCommittedTabletVersion(bucket)));
+    } else if (unreachedDestinationCount > 0
+        && unreachedDestinationCount + observed.countPossibleHoldersOfLaterLoad(bucket)
             >= observed.getReplicationMajority()) {
       // A node does not know that its replica is retired. The message names no tablet, so that
       // the report has it once.

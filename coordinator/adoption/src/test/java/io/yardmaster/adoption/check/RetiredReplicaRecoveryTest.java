@@ -159,7 +159,18 @@ class RetiredReplicaRecoveryTest {
       replicas.add(createReplica(partitionId, replicas.size() + 1L, state));
     }
     Tablet tablet =
-        new Tablet(partitionId + 1, listReplicas(partitionId, replicationFactor, ReplicaState.VOTING).stream().map(replica -> replica.nodeId() <= replicaStates.size() && replicaStates.get((int) replica.nodeId() - 1).contains("quarantined") ? replica.withState(ReplicaState.QUARANTINED) : replica).toList());
+        new Tablet(
+            partitionId + 1,
+            listReplicas(partitionId, replicationFactor, ReplicaState.VOTING).stream()
+                .map(
+                    replica ->
+                        replica.nodeId() <= replicaStates.size()
+                                && replicaStates
+                                    .get((int) replica.nodeId() - 1)
+                                    .contains("quarantined")
+                            ? replica.withState(ReplicaState.QUARANTINED)
+                            : replica)
+                .toList());
     return joinReplicas(
         partitionId,
         new TabletLayout(0, replicationFactor, List.of(tablet)),

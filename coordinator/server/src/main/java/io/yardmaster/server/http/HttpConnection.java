@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -43,6 +44,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** A request that is on its way when the server starts to drain has this long to arrive. */
   private static final long DRAIN_GRACE_MILLIS = 250;
+
+  /** The sender of a malformed request has this long to finish its body and read the reply. */
+  private static final long LINGER_SECONDS = 30;
 
   private enum State {
     RECEIVING,
@@ -141,11 +145,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void processMessage(HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      String cause = String.valueOf(message.decoderResult().cause().getMessage());
-      HttpReply reply = HttpReply.ofEnvelope(400, 400, "Bad Request", cause);
-      channel
-          .writeAndFlush(reply.withHeader("connection", "close").toResponse())
-          .addListener(ChannelFutureListener.CLOSE);
+      rejectMessage(message);
     } else if (message instanceof HttpRequest request) {
       startExchange(request);
     } else if (message instanceof HttpContent content && current != null) {
@@ -155,6 +155,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         startRoute(current);
       }
     }
+  }
+
+  private void rejectMessage(HttpObject message) {
+    String cause = String.valueOf(message.decoderResult().cause().getMessage());
+    HttpReply reply = HttpReply.ofEnvelope(400, 400, "Bad Request", cause);
+    if (!(message instanceof HttpRequest request)) {
+      channel
+          .writeAndFlush(reply.withHeader("connection", "close").toResponse())
+          .addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    try {
+      reply =
+          router
+              .findRoute(request.method().name(), new QueryStringDecoder(request.uri()).rawPath())
+              .route()
+              .adaptRejection(HttpCall.decodeHeaders(request.headers()), reply);
+    } catch (IllegalArgumentException e) {
+      logger.debug("Cannot find the route of a malformed request", e);
+    }
+    // Closing with unread input would reset the connection before the sender reads the reply. The
+    // decoder discards that input.
+    channel
+        .writeAndFlush(reply.withHeader("connection", "close").toResponse())
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 
   private void startExchange(HttpRequest request) {

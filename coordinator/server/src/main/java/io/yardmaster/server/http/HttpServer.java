@@ -22,6 +22,7 @@ import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.security.SecuritySettings;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Listens for HTTP clients. With a certificate, the same port also serves HTTPS. */
@@ -29,8 +30,8 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int CORES_PER_EVENT_LOOP = 4;
 
-  /** The header columns of a wide table is long. */
-  private static final int MAX_HEADER_BYTES = 32 * 1024;
+  /** As in Doris. The headers columns and jsonpaths can each name 2,048 columns. */
+  private static final int MAX_HEADER_BYTES = 1 << 20;
 
   private final HttpRouter router;
   private final Optional<SslContext> tls;
@@ -38,6 +39,7 @@ public final class HttpServer implements AutoCloseable {
   private final Duration idleTimeout;
   private final ConnectionLimiter connections;
 
+  private final Semaphore headerBytes = HeaderMemory.createSharedBytes();
   private final ClientListener listener;
 
   private HttpServer(Settings settings, HttpRouter router, ConnectionLimiter connections) {
@@ -95,7 +97,7 @@ public final class HttpServer implements AutoCloseable {
     // Otherwise idle pooled connections would lock out all other clients after a burst.
     Budget budget = connections.getBudget();
     boolean allowsKeepAlive = budget.getFreeAmount() >= Math.ceilDiv(budget.getLimit(), 10);
-    RequestDecoder decoder = new RequestDecoder(MAX_HEADER_BYTES);
+    RequestDecoder decoder = new RequestDecoder(MAX_HEADER_BYTES, new HeaderMemory(headerBytes));
     pipeline.addLast(
         new IdleStateHandler(
             /* observeOutput= */ true, 0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),

@@ -14,7 +14,10 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decodes requests whose header values may have control characters, since loaders send one such as
@@ -24,23 +27,29 @@ import java.util.List;
  * counts as white space. So that byte is masked with one that UTF-8 never uses.
  */
 final class RequestDecoder extends HttpRequestDecoder {
+  private static final Logger logger = LoggerFactory.getLogger(RequestDecoder.class);
   private static final String MASKED_CHARACTERS = "\u000B\f\u001C\u001D\u001E\u001F";
   private static final int FIRST_MASK = 0xF5;
 
   /** Each takes about 150 bytes of heap, however short it is. */
   private static final int MAX_HEADER_COUNT = 200;
 
+  private final int maxHeaderBytes;
+  private final HeaderMemory memory;
+  private int headerBytes;
   private int headerCount;
   private boolean isPaused;
   private boolean hasDeferredShutdown;
 
-  RequestDecoder(int maxHeaderBytes) {
+  RequestDecoder(int maxHeaderBytes, HeaderMemory memory) {
     super(
         new HttpDecoderConfig()
             .setMaxHeaderSize(maxHeaderBytes)
             .setMaxChunkSize(RequestBody.MAX_BUFFERED_BYTES)
             .setHeadersFactory(
                 DefaultHttpHeadersFactory.headersFactory().withValueValidation(false)));
+    this.memory = memory;
+    this.maxHeaderBytes = maxHeaderBytes;
   }
 
   /** Netty maps each byte of a value to one character, whereas clients send UTF-8. */
@@ -79,9 +88,37 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
       throws Exception {
-    if (!isPaused) {
-      super.decode(context, input, messages);
+    if (isPaused) {
+      return;
     }
+    int readerIndex = input.readerIndex();
+    super.decode(context, input, messages);
+    int consumedBytes = input.readerIndex() - readerIndex;
+    if (messages.isEmpty() || messages.getFirst() instanceof HttpMessage) {
+      headerBytes = Math.min(headerBytes + consumedBytes, maxHeaderBytes);
+    }
+    // An unfinished line stays in the input.
+    int pendingBytes = consumedBytes == 0 && messages.isEmpty() ? input.readableBytes() : 0;
+    if (!memory.tryReserve(Math.min(headerBytes + pendingBytes, maxHeaderBytes))) {
+      // Connectors retry a lost connection, but misread each other's error replies.
+      logger.warn(
+          "Closing the connection from {}: the memory for large HTTP headers is exhausted",
+          context.channel().remoteAddress());
+      messages.forEach(ReferenceCountUtil::release);
+      messages.clear();
+      input.skipBytes(input.readableBytes());
+      isPaused = true;
+      context.close();
+    }
+    if (!messages.isEmpty()) {
+      headerBytes = 0;
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
+    memory.release();
+    super.handlerRemoved0(context);
   }
 
   /** After a read that gave no message, Netty would read again regardless of back-pressure. */

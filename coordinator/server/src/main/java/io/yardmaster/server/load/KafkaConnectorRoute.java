@@ -11,6 +11,7 @@ import io.yardmaster.server.http.HttpRoute;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
@@ -83,6 +84,13 @@ final class KafkaConnectorRoute implements HttpRoute {
       logger.error("A load of the Kafka connector failed", e);
       return HttpReply.ofEnvelope(200, 500, "Internal Error", e.getMessage()).toFuture();
     }
+  }
+
+  @Override
+  public HttpReply adaptRejection(Map<String, String> headers, HttpReply reply) {
+    return LoadSender.isKafkaLabel(headers.getOrDefault("label", ""))
+        ? reply.withStatus(200)
+        : reply;
   }
 
   private HttpReply repeatLoad(HttpCall call, SpooledLoadBody body, boolean isKafka)

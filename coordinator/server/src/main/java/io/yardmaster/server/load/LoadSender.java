@@ -33,8 +33,7 @@ enum LoadSender {
     // With group_commit these clients send no label, and only their HTTP library identifies them.
     boolean omitsLabel =
         label.isEmpty() && new HeaderReader(call.headers()).findText("group_commit").isPresent();
-    if (label.contains(KAFKA_LABEL_SEPARATOR)
-        || (omitsLabel && userAgent.startsWith("Apache-HttpClient"))) {
+    if (isKafkaLabel(label) || (omitsLabel && userAgent.startsWith("Apache-HttpClient"))) {
       return KAFKA_CONNECTOR;
     }
     boolean usesRestClient = userAgent.startsWith("rest-client/");
@@ -44,6 +43,10 @@ enum LoadSender {
     return usesRestClient && LOGSTASH_LABEL_SUFFIX.matcher(label).find()
         ? RETRIES_TAKEN_LABEL
         : OTHER;
+  }
+
+  static boolean isKafkaLabel(String label) {
+    return label.contains(KAFKA_LABEL_SEPARATOR);
   }
 
   static Optional<String> findLabel(HttpCall call) {

@@ -9,6 +9,7 @@ import io.yardmaster.server.http.HttpRoute;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -25,8 +26,12 @@ import java.util.regex.Pattern;
  */
 record SparkConnectorRoute(BasicAuthentication authentication, HttpRoute delegate)
     implements HttpRoute {
-  /** The stage, task attempt and partition as group 1, and the time in milliseconds. */
-  private static final Pattern LABEL_SUFFIX = Pattern.compile("((?:-\\d{1,19}){3})-\\d{13}$");
+  /**
+   * The stage, task attempt and partition as group 1, the time in milliseconds, and from 26.1.0 a
+   * sequence number.
+   */
+  private static final Pattern LABEL_SUFFIX =
+      Pattern.compile("((?:-\\d{1,19}){3})-\\d{13}(?:-\\d{1,19})?$");
 
   @Override
   public CompletionStage<HttpReply> handleCall(HttpCall call) throws IOException {
@@ -38,6 +43,11 @@ record SparkConnectorRoute(BasicAuthentication authentication, HttpRoute delegat
       return authentication.requireUser((retry, _) -> refuseRetry(retry)).handleCall(call);
     }
     return delegate.handleCall(call).thenApply(reply -> convertFailure(reply, failureCookie));
+  }
+
+  @Override
+  public HttpReply adaptRejection(Map<String, String> headers, HttpReply reply) {
+    return delegate.adaptRejection(headers, reply);
   }
 
   /** Returns the cookie that marks the task attempt of {@code call} as failed. */

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.common.CoordinatorSettings;
@@ -15,6 +17,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.MatchResult;
@@ -77,6 +80,48 @@ class HttpServerTest {
 
     assertThat(readUntilClosed())
         .containsSubsequence("healthy", "healthy", "400 Bad Request", "maxHeaderCount=200");
+  }
+
+  @Test
+  void acceptsHeadersOfWideTables() throws IOException {
+    String value = "x".repeat(1_000_000);
+
+    sendText("GET /echo HTTP/1.1\r\nvalue: " + value + "\r\n" + CLOSE);
+
+    assertThat(readUntilClosed().endsWith(value)).isTrue();
+  }
+
+  @Test
+  void readsBodyOfRequestWithOversizedHeadersSoThatItsSenderGetsTheReply() throws IOException {
+    sendText(PUT + "value: " + "x".repeat(1 << 20) + "\r\nContent-Length: 30000000\r\n\r\n");
+    sendText("x".repeat(30_000_000));
+
+    assertThat(readUntilClosed()).contains("400 Bad Request", "larger than 1048576 bytes");
+  }
+
+  @Test
+  void returnsTheMemoryOfLargeHeadersWhenTheirConnectionCloses() throws IOException {
+    String request = "GET /health HTTP/1.1\r\nvalue: " + "x".repeat(1_000_000) + "\r\n" + CLOSE;
+    int connectionCount = 2 * HeaderMemory.createSharedBytes().availablePermits() / 3_000_000;
+
+    for (int i = 0; i < connectionCount; i++) {
+      try (Socket client = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+        client.getOutputStream().write(request.getBytes(UTF_8));
+        assertThat(client.getInputStream()).asString(UTF_8).endsWith("healthy");
+      }
+    }
+  }
+
+  @Test
+  void closesConnectionWhoseHeadersExceedTheSharedMemory() {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(new RequestDecoder(1 << 20, new HeaderMemory(new Semaphore(300_000))));
+
+    channel.writeInbound(Unpooled.copiedBuffer(PUT + "value: " + "x".repeat(100_000), UTF_8));
+    assertThat(channel.isOpen()).isTrue();
+    channel.writeInbound(Unpooled.copiedBuffer("x".repeat(100_000), UTF_8));
+
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test

@@ -61,6 +61,17 @@ class KafkaConnectorRouteTest {
         .endsWith("Unknown");
   }
 
+  @ParameterizedTest
+  @CsvSource({CONNECTOR_LABEL + ", 200", "label: scans-0042, 400"})
+  void onlyKafkaConnectorGetsOversizedHeadersRefusedWithStatus200(String header, int expectedStatus)
+      throws IOException {
+    String headers = header + "\r\ntimeout: 0\r\ncolumns: " + "x".repeat(1 << 20);
+
+    assertThat(sendLoad((_, _) -> UNKNOWN_OUTCOME, headers, /* closesOutput= */ false))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains("larger than");
+  }
+
   @Test
   void repeatsRefusedLoadWithWholeBody() throws IOException {
     KafkaConnectorRoute.AttemptFactory attempts =

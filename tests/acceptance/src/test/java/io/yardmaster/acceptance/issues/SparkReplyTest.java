@@ -22,6 +22,7 @@ class SparkReplyTest {
   @CsvSource({
     "label, " + SPARK_LABEL + ", 1, 200, OK",
     "label, " + SPARK_LABEL + ", Zürich, 422, Z?rich",
+    "label, " + SPARK_LABEL + "-0, x, 422, Line 1",
     "group_commit, sync_mode, x, 422, Line 1",
     "label, scans-0042, x, 200, OK"
   })
@@ -36,24 +37,30 @@ class SparkReplyTest {
     request.disconnect();
   }
 
-  @Test
-  void refusesOnlyRetryOfSameTaskAttempt() throws IOException {
+  /** From 26.1.0, the connector appends a sequence number. */
+  @ParameterizedTest
+  @CsvSource({"'', ''", "-0, -1"})
+  void refusesOnlyRetryOfSameTaskAttempt(String suffix, String retrySuffix) throws IOException {
     IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
-    HttpURLConnection failure = sendLoad(database, Map.of("label", SPARK_LABEL), "x");
+    HttpURLConnection failure = sendLoad(database, Map.of("label", SPARK_LABEL + suffix), "x");
     String header = failure.getHeaderField("Set-Cookie");
     String cookie = header == null ? "" : header.substring(0, header.indexOf(';'));
     failure.disconnect();
 
     HttpURLConnection retry =
         sendLoad(
-            database, Map.of("label", "spark-doris-2-4-0-1799503145000", "Cookie", cookie), "1");
+            database,
+            Map.of("label", "spark-doris-2-4-0-1799503145000" + retrySuffix, "Cookie", cookie),
+            "1");
     assertThat(retry.getResponseCode()).isEqualTo(422);
     assertThat(retry.getResponseMessage()).contains("doris.sink.max-retries");
     retry.disconnect();
 
     HttpURLConnection nextAttempt =
         sendLoad(
-            database, Map.of("label", "spark-doris-2-5-0-1799503155000", "Cookie", cookie), "2");
+            database,
+            Map.of("label", "spark-doris-2-5-0-1799503155000" + suffix, "Cookie", cookie),
+            "2");
     assertThat(nextAttempt.getResponseCode()).isEqualTo(200);
     nextAttempt.disconnect();
     assertThat(database.executeSql("SELECT k FROM scans")).containsExactly("2");
