@@ -238,7 +238,11 @@ final class Benchmark implements AutoCloseable {
           new TreeMap<>(Maps.transformValues(meters, ResourceMeter::measureUsage));
       TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
       printErrors(result);
-      report.putTraffic(result, samples, script.getFailedCoordinators(coordinatorMonitor));
+      report.putTraffic(
+          result,
+          samples,
+          /* toleratedRowsetCount= */ 0,
+          script.getFailedCoordinators(coordinatorMonitor));
       script
           .findRestart()
           .ifPresent(restart -> report.putSection("recovery", restart.measureRecovery(result)));

@@ -1,8 +1,6 @@
 package io.yardmaster.benchmark;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Doubles;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.production.check.DatasetHistory;
@@ -11,7 +9,6 @@ import io.yardmaster.benchmark.production.data.Dataset;
 import io.yardmaster.benchmark.production.data.Domains;
 import io.yardmaster.benchmark.production.data.FactTable;
 import io.yardmaster.benchmark.production.data.PlannedLoad;
-import io.yardmaster.benchmark.production.query.TrackingQueries;
 import io.yardmaster.benchmark.production.traffic.BodyEncoders;
 import io.yardmaster.benchmark.production.traffic.FinalAudit;
 import io.yardmaster.benchmark.production.traffic.LoadStream;
@@ -19,6 +16,7 @@ import io.yardmaster.benchmark.production.traffic.LoadTraffic;
 import io.yardmaster.benchmark.production.traffic.QueryStream;
 import io.yardmaster.benchmark.production.traffic.QueryTraffic;
 import io.yardmaster.benchmark.production.traffic.Schedule;
+import io.yardmaster.benchmark.production.traffic.TableCreator;
 import io.yardmaster.benchmark.production.traffic.Workload;
 import io.yardmaster.benchmark.report.CacheCounters;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
@@ -31,16 +29,12 @@ import io.yardmaster.benchmark.report.ResourceMeter;
 import io.yardmaster.benchmark.report.Roofline;
 import io.yardmaster.benchmark.report.TimeMeter;
 import io.yardmaster.benchmark.report.Timeline;
-import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.CheckResult;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,11 +57,18 @@ final class ProductionBenchmark implements AutoCloseable {
   private static final double CONNECTIONS_PER_QUERY_RATE = 2.5;
   private static final int MAX_DEFAULT_CONNECTION_COUNT = 1500;
   private static final int MIN_STREAM_CONNECTION_COUNT = 6;
-  private static final int TABLE_CREATION_CONCURRENCY = 4;
+
   private static final double MAX_UNDECIDED_SHARE = 0.001;
   private static final int MAX_PRINTED_UNDECIDED_COUNT = 10;
 
+  /**
+   * Nodes leave up to 32 large rowsets of a replica unmerged, so in a window of a minute they
+   * compact fewer than they publish. Coordinators start to delay loads above this count.
+   */
+  private static final int TOLERATED_ROWSET_COUNT = 64;
+
   private final ProductionOptions options;
+  private final ProductionPresets presets;
   private final Deployment deployment;
   private final List<NodeProbe> nodes;
   private final Domains domains;
@@ -80,16 +81,18 @@ final class ProductionBenchmark implements AutoCloseable {
   private final QueryTraffic queries;
   private final Report report = new Report();
 
-  ProductionBenchmark(ProductionOptions options, Deployment deployment) {
+  ProductionBenchmark(ProductionOptions options, ProductionPresets presets, Deployment deployment) {
+    this.presets = presets;
     this.options = options;
     this.deployment = deployment;
     nodes = deployment.nodes();
     domains =
         new Domains(
-            new DataClock(Instant.now(), DriverClock.readNanos()), options.getCustomerCount());
+            new DataClock(Instant.now(), DriverClock.readNanos()), presets.getCustomerCount());
     BodyEncoders encoders = new BodyEncoders();
-    workloads = options.createWorkloads(domains, encoders);
-    selectOwnDatasets().forEach(dataset -> histories.put(dataset, new DatasetHistory(dataset)));
+    workloads = presets.createWorkloads(domains, encoders);
+    Workload.selectDatasets(workloads, options.driverIndex, options.driverCount)
+        .forEach(dataset -> histories.put(dataset, new DatasetHistory(dataset)));
     loads =
         new LoadTraffic(
             deployment.coordinators(),
@@ -106,7 +109,7 @@ final class ProductionBenchmark implements AutoCloseable {
     int tabletCount = tables.stream().mapToInt(FactTable::getTabletCount).sum();
     report.putSection("profile", "production");
     report.putSection("scenario", options.scenario.toString());
-    report.putSection("scale", options.getScale());
+    report.putSection("scale", presets.getScale());
     report.putSection("seed", options.seed);
     report.putSection("database", options.database);
     report.putSection("drivers", options.driverCount);
@@ -119,7 +122,8 @@ final class ProductionBenchmark implements AutoCloseable {
     report.putSection(
         "roofline", Roofline.measure(deployment.getDiskDirectory(), nodes.getFirst()));
     Progress.print("Creating %d tables with %d tablets".formatted(tables.size(), tabletCount));
-    createTables(tables);
+    new TableCreator(deployment.coordinators().getFirst(), options.database)
+        .createTables(tables, domains);
     Map<Dataset, List<PlannedLoad>> preload = new LinkedHashMap<>();
     for (Workload workload : workloads) {
       workload.getBytesPerSecondByDataset().keySet().stream()
@@ -190,52 +194,6 @@ final class ProductionBenchmark implements AutoCloseable {
     loads.close();
   }
 
-  /** Gives each dataset, the busiest first, to the driver that has the least input so far. */
-  private List<Dataset> selectOwnDatasets() {
-    double[] ratesByDriver = new double[options.driverCount];
-    List<Dataset> selected = new ArrayList<>();
-    workloads.stream()
-        .flatMap(workload -> workload.getBytesPerSecondByDataset().entrySet().stream())
-        .sorted(Map.Entry.<Dataset, Double>comparingByValue().reversed())
-        .forEachOrdered(
-            entry -> {
-              int driver = Doubles.indexOf(ratesByDriver, Doubles.min(ratesByDriver));
-              ratesByDriver[driver] += entry.getValue();
-              if (driver == options.driverIndex) {
-                selected.add(entry.getKey());
-              }
-            });
-    return selected;
-  }
-
-  private void createTables(List<FactTable> tables) {
-    deployment
-        .coordinators()
-        .getFirst()
-        .executeSql("CREATE DATABASE IF NOT EXISTS " + options.database);
-    executeStatements(domains.formatDimensionStatements());
-    List<String> statements =
-        tables.stream().map(table -> table.formatCreateStatement(domains.getClock())).toList();
-    Lists.partition(statements, Math.max(1, statements.size() / TABLE_CREATION_CONCURRENCY))
-        .parallelStream()
-        .forEach(this::executeStatements);
-    if (tables.stream().anyMatch(table -> table.kind().isTracking())) {
-      executeStatements(TrackingQueries.VIEW_STATEMENTS);
-    }
-  }
-
-  private void executeStatements(List<String> statements) {
-    try (Connection connection = deployment.coordinators().getFirst().openConnection();
-        Statement statement = connection.createStatement()) {
-      statement.execute("USE " + options.database);
-      for (String sql : statements) {
-        statement.execute(sql);
-      }
-    } catch (SQLException e) {
-      throw new ClusterException("Cannot create the tables of database=" + options.database, e);
-    }
-  }
-
   private void openConnections(List<QueryStream> streams) {
     Benchmark.limitCarrierThreads();
     double totalRate = streams.stream().mapToDouble(QueryStream::queriesPerSecond).sum();
@@ -265,7 +223,7 @@ final class ProductionBenchmark implements AutoCloseable {
         warmUpStartNanos,
         startNanos,
         startNanos + TimeUnit.SECONDS.toNanos(options.seconds),
-        options.getPeakFactor());
+        presets.getPeakFactor());
   }
 
   private static CompletableFuture<Void> startGenerator(Runnable generator) {
@@ -311,7 +269,7 @@ final class ProductionBenchmark implements AutoCloseable {
               lagMicros);
       report.putSection("volume", LoadVolume.summarizeSamples(loads.listSamples(), schedule));
       // The loads of production traffic do not record their first coordinator.
-      report.putTraffic(result, nodeSamples, Set.of());
+      report.putTraffic(result, nodeSamples, TOLERATED_ROWSET_COUNT, Set.of());
       report.replaceSection(
           "load_phase_ms",
           "load_categories",

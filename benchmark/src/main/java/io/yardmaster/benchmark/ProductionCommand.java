@@ -43,9 +43,10 @@ final class ProductionCommand implements Callable<Integer> {
     MachineSize machine =
         MachineSize.measureMachine(
             target.directory.orElse(Path.of(System.getProperty("java.io.tmpdir"))));
-    options.resolveScale(target.isRemote() ? Optional.empty() : Optional.of(machine));
-    Progress.print("Scenario %s at scale %.2f".formatted(options.scenario, options.getScale()));
-    try (Deployment deployment = target.openDeployment(options.createRequirements(machine))) {
+    ProductionPresets presets =
+        new ProductionPresets(options, target.isRemote() ? Optional.empty() : Optional.of(machine));
+    Progress.print("Scenario %s at scale %.2f".formatted(options.scenario, presets.getScale()));
+    try (Deployment deployment = target.openDeployment(presets.createRequirements(machine))) {
       Optional<LocalCluster> temporaryCluster =
           deployment instanceof Deployment.Local local && target.directory.isEmpty()
               ? Optional.of(local.cluster())
@@ -53,7 +54,7 @@ final class ProductionCommand implements Callable<Integer> {
       // The data takes many GB, so only the logs outlast a failure or an interruption.
       temporaryCluster.ifPresent(
           cluster -> Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteData(cluster))));
-      List<String> failures = runBenchmark(deployment);
+      List<String> failures = runBenchmark(presets, deployment);
       if (!failures.isEmpty()) {
         temporaryCluster.ifPresent(LocalCluster::kill);
         throw new ClusterException("The run failed: " + String.join("; ", failures));
@@ -63,8 +64,9 @@ final class ProductionCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private List<String> runBenchmark(Deployment deployment) throws IOException {
-    try (ProductionBenchmark benchmark = new ProductionBenchmark(options, deployment)) {
+  private List<String> runBenchmark(ProductionPresets presets, Deployment deployment)
+      throws IOException {
+    try (ProductionBenchmark benchmark = new ProductionBenchmark(options, presets, deployment)) {
       if (options.nodeDelayMillis > 0 && deployment instanceof Deployment.Local local) {
         try (SlowNodes slowNodes = new SlowNodes(local.cluster(), options.delayedNodeCount)) {
           benchmark.prepareTables();

@@ -1,33 +1,16 @@
 package io.yardmaster.benchmark;
 
-import io.yardmaster.benchmark.ClusterRequirements.MemberDefaults;
 import io.yardmaster.benchmark.production.data.Attributes;
-import io.yardmaster.benchmark.production.data.Domains;
 import io.yardmaster.benchmark.production.data.LoadFormat;
-import io.yardmaster.benchmark.production.traffic.BodyEncoders;
-import io.yardmaster.benchmark.production.traffic.LoadStream.Arrivals;
-import io.yardmaster.benchmark.production.traffic.LoadTraffic;
-import io.yardmaster.benchmark.production.traffic.MixedWorkload;
-import io.yardmaster.benchmark.production.traffic.SingleTableWorkload;
 import io.yardmaster.benchmark.production.traffic.SingleTableWorkload.Writes;
-import io.yardmaster.benchmark.production.traffic.TrackingWorkload;
-import io.yardmaster.benchmark.production.traffic.Workload;
-import io.yardmaster.benchmark.workload.KeyModel;
-import io.yardmaster.benchmark.workload.Warehouse;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
 /** The production traffic to send. An absent rate or size is the scenario's, times the scale. */
 final class ProductionOptions {
-  private static final int CHECKPOINT_WRITER_COUNT = 200;
-  private static final int ONE_STREAM_INTERVAL_SECONDS = 15;
-
   /** The presets, with their figures at full size. */
   enum Preset {
     MIXED(12, 600, 9e9),
@@ -37,9 +20,9 @@ final class ProductionOptions {
     BI(12, 0, 5e9),
     SELECTIVE(12, 0, 5e9);
 
-    private final int nodeCount;
-    private final double queriesPerSecond;
-    private final double inputBytes;
+    final int nodeCount;
+    final double queriesPerSecond;
+    final double inputBytes;
 
     Preset(int nodeCount, double queriesPerSecond, double inputBytes) {
       this.nodeCount = nodeCount;
@@ -267,8 +250,6 @@ final class ProductionOptions {
           "When all drivers start their warm-up, such as 2027-01-31T12:00:00Z (default: after the preload).")
   Optional<Instant> startTime = Optional.empty();
 
-  private double scale = 1;
-
   void validate() {
     WorkloadOptions.require(
         seconds > 0 && warmUpSeconds >= 0 && drainSeconds >= 0 && retrySeconds > 0,
@@ -314,129 +295,5 @@ final class ProductionOptions {
                     WorkloadOptions.require(
                         number.doubleValue() > 0,
                         "Invalid %s=%s, expected a positive number".formatted(name, number))));
-  }
-
-  /** Fits the defaults to {@code machine}, which is absent for a cluster that runs elsewhere. */
-  void resolveScale(Optional<MachineSize> machine) {
-    double inputBytes = scenario.inputBytes * Math.max(1, (seconds + warmUpSeconds) / 90.0);
-    scale = requestedScale.orElse(machine.map(size -> size.computeScale(inputBytes)).orElse(1.0));
-  }
-
-  double getScale() {
-    return scale;
-  }
-
-  double getPeakFactor() {
-    return scenario == Preset.MIXED ? peakFactor : 1;
-  }
-
-  ClusterRequirements createRequirements(MachineSize machine) {
-    int count =
-        nodeCount.orElse(Math.clamp(Math.round(scenario.nodeCount * scale), 3, scenario.nodeCount));
-    Map<String, String> nodeSettings = new TreeMap<>(Map.of("stale_rowset_retention", "20s"));
-    // These few nodes merge as many rowsets as 300 would. That would hide the limit of one
-    // partition.
-    if (scenario != Preset.SINGLE_TABLE && scenario != Preset.CHECKPOINTS) {
-      nodeSettings.put("node_compaction_rate", "1600");
-    }
-    return new ClusterRequirements(
-        new MemberDefaults(Map.of(), List.of(machine.formatCoordinatorHeapOption())),
-        new MemberDefaults(nodeSettings, List.of(machine.formatNodeHeapOption(count))),
-        count,
-        false,
-        nodeDelayMillis > 0 ? count : 0);
-  }
-
-  int getCustomerCount() {
-    return hasTrackingTables() ? 50_000 : 2000;
-  }
-
-  List<Workload> createWorkloads(Domains domains, BodyEncoders encoders) {
-    List<Workload> workloads = new ArrayList<>();
-    switch (scenario) {
-      case MIXED ->
-          workloads.add(new MixedWorkload(createMixedSettings(), domains, encoders, seed));
-      case SINGLE_TABLE, CHECKPOINTS, ONE_STREAM ->
-          workloads.add(
-              new SingleTableWorkload(createSingleTableSettings(), domains, encoders, seed));
-      case BI, SELECTIVE -> {}
-    }
-    if (hasTrackingTables()) {
-      workloads.add(new TrackingWorkload(createTrackingSettings(), domains, seed));
-    }
-    return workloads;
-  }
-
-  private boolean hasTrackingTables() {
-    return scenario == Preset.BI
-        || scenario == Preset.SELECTIVE
-        || biQueriesPerSecond.isPresent()
-        || selectiveQueriesPerSecond.isPresent();
-  }
-
-  private MixedWorkload.Settings createMixedSettings() {
-    double bytesPerSecond = 1e6 * megabytesPerSecond.orElse(100 * scale);
-    int tablets = tabletCount.orElse((int) (Profile.CUSTOMER.tabletCount * scale));
-    Warehouse.BucketCounts buckets =
-        (scale > 0.5 ? Profile.CUSTOMER : scale > 0.1 ? Profile.LOCAL : Profile.CI).bucketCounts;
-    return new MixedWorkload.Settings(
-        tableCount
-            .map(
-                count ->
-                    Warehouse.createWithTableCount(
-                        count, tablets, buckets, KeyModel.getLoadShares()))
-            .orElseGet(() -> Warehouse.createScaled(tablets, buckets)),
-        loadsPerMinute
-            .map(rate -> rate / 60)
-            .orElse(bytesPerSecond / MixedWorkload.MEAN_LOAD_BYTES),
-        bytesPerSecond,
-        twoPhaseShare,
-        queriesPerSecond.orElse(scenario.queriesPerSecond * scale),
-        uncachedQueriesPerSecond);
-  }
-
-  private SingleTableWorkload.Settings createSingleTableSettings() {
-    int rowCount =
-        rowsPerLoad.orElse(
-            scenario == Preset.ONE_STREAM ? (int) (2_500_000 * scale * 18 / columnCount) : 5000);
-    double loadsPerSecond =
-        switch (scenario) {
-          case ONE_STREAM -> 1.0 / ONE_STREAM_INTERVAL_SECONDS;
-          case CHECKPOINTS ->
-              rowsPerSecond
-                  .map(rate -> rate / rowCount)
-                  .orElse(
-                      scale
-                          * CHECKPOINT_WRITER_COUNT
-                          / LoadTraffic.CHECKPOINT_INTERVAL.toSeconds());
-          default -> rowsPerSecond.orElse(535_000 * scale) / rowCount;
-        };
-    Arrivals arrivals =
-        switch (scenario) {
-          case ONE_STREAM -> Arrivals.PERIODIC;
-          case CHECKPOINTS -> Arrivals.CHECKPOINTS;
-          default -> Arrivals.POISSON;
-        };
-    return new SingleTableWorkload.Settings(
-        writes,
-        columnCount,
-        bucketCount.orElse(48),
-        preloadRowCount.orElse((int) (scale * (writes == Writes.APPEND ? 100_000 : 7_000_000))),
-        format,
-        isCompressed,
-        arrivals,
-        loadsPerSecond,
-        rowCount,
-        queriesPerSecond.orElse(scenario.queriesPerSecond * scale),
-        uncachedQueriesPerSecond);
-  }
-
-  private TrackingWorkload.Settings createTrackingSettings() {
-    return new TrackingWorkload.Settings(
-        preloadRowCount.orElse((int) (35_000_000 * scale)),
-        bucketCount.orElse(8),
-        changedRowsPerSecond.orElse(scale * (scenario == Preset.SELECTIVE ? 30_000 : 40_000)),
-        biQueriesPerSecond.orElse(scenario == Preset.BI ? 300 * scale : 0),
-        selectiveQueriesPerSecond.orElse(scenario == Preset.SELECTIVE ? 3000 * scale : 0));
   }
 }

@@ -59,12 +59,19 @@ public final class Report {
     fileSections.put(name, value);
   }
 
-  /** Adds the figures of the requests, and of the nodes' {@code samples} during them. */
+  /**
+   * Adds the figures of the requests, and of the nodes' {@code samples} during them.
+   *
+   * @param toleratedRowsetCount up to which replicas need not be compacted to count as level
+   */
   public void putTraffic(
-      TrafficResult traffic, List<NodeMonitor.Sample> samples, Set<String> failedCoordinators) {
+      TrafficResult traffic,
+      List<NodeMonitor.Sample> samples,
+      int toleratedRowsetCount,
+      Set<String> failedCoordinators) {
     RequestSummary loads = RequestSummary.summarizeLog(traffic.loads(), traffic);
     RequestSummary queries = RequestSummary.summarizeLog(traffic.queries(), traffic);
-    RowsetSummary rowsets = RowsetSummary.summarizeSamples(samples);
+    RowsetSummary rowsets = RowsetSummary.summarizeSamples(samples, toleratedRowsetCount);
     putSection("seconds", traffic.durationSeconds());
     putSection("load_p99_ms", loads.latencyMs().p99());
     putSection("query_p99_ms", queries.latencyMs().p99());

@@ -8,15 +8,16 @@ import java.util.List;
  *
  * @param compactedShare rowsets compacted per rowset published, in the run's second half
  * @param highestCounts the highest {@code rowset_count} in each eighth of the run
- * @param levelledOff whether {@code compactedShare} is at least 0.95, and the highest count of the
- *     last quarter exceeds that of the third by at most a tenth plus 5
+ * @param levelledOff whether the highest count of the last quarter exceeds that of the third by at
+ *     most a tenth plus 5, and either {@code compactedShare} is at least 0.95 or that count is
+ *     tolerated
  */
 public record RowsetSummary(
     double replicaVersionsPerSecond,
     double compactedShare,
     List<Integer> highestCounts,
     boolean levelledOff) {
-  static RowsetSummary summarizeSamples(List<Sample> samples) {
+  static RowsetSummary summarizeSamples(List<Sample> samples, int toleratedRowsetCount) {
     Sample middle = samples.get(samples.size() / 2);
     Sample last = samples.getLast();
     long publishedCount = last.publishedRowsetCount() - middle.publishedRowsetCount();
@@ -30,7 +31,8 @@ public record RowsetSummary(
         (double) last.publishedRowsetCount() / Math.max(1, samples.size() - 2),
         compactedShare,
         findHighestCounts(samples, Trends.PART_COUNT),
-        compactedShare >= 0.95 && quarters.get(3) <= 1.1 * quarters.get(2) + 5);
+        (compactedShare >= 0.95 || quarters.get(3) <= toleratedRowsetCount)
+            && quarters.get(3) <= 1.1 * quarters.get(2) + 5);
   }
 
   private static List<Integer> findHighestCounts(List<Sample> samples, int partCount) {

@@ -3,6 +3,7 @@ package io.yardmaster.benchmark.report;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Measures from Linux's {@code /proc} where a local cluster's time goes, from its construction on.
@@ -30,6 +32,8 @@ public final class TimeMeter {
    * @param machineShares of the time of all its cores, including what other programs use
    * @param coordinatorMicrosPerRow their CPU time without the JIT compiler's, for each loaded row
    * @param coresByNode ascending
+   * @param threadsWaitingForCore the mean number of the members' threads that were runnable but not
+   *     running
    */
   public record Usage(
       Map<String, Double> machineShares,
@@ -37,6 +41,7 @@ public final class TimeMeter {
       Map<String, Double> coordinatorCoresByThreadPool,
       List<Double> coresByCoordinator,
       List<Double> coresByNode,
+      double threadsWaitingForCore,
       double nodeDiskWriteMegabytesPerSecond) {}
 
   private final List<ProcessHandle> coordinators;
@@ -45,6 +50,7 @@ public final class TimeMeter {
   private final List<ResourceMeter> nodeMeters;
   private final Map<String, Double> initialMachineTicks = readMachineTicks();
   private final Map<String, Double> initialThreadTicks;
+  private final Map<Path, Double> initialWaitNanos;
   private final double initialWrittenBytes;
   private final long startNanos = System.nanoTime();
 
@@ -54,6 +60,7 @@ public final class TimeMeter {
     coordinatorMeters = startMeters(coordinators);
     nodeMeters = startMeters(nodes);
     initialThreadTicks = readThreadTicks();
+    initialWaitNanos = readWaitNanos();
     initialWrittenBytes = readWrittenBytes();
   }
 
@@ -85,6 +92,12 @@ public final class TimeMeter {
         coresByPool,
         coresByCoordinator,
         measureCores(nodeMeters, seconds).stream().sorted().toList(),
+        readWaitNanos().entrySet().stream()
+                .mapToDouble(
+                    task -> task.getValue() - initialWaitNanos.getOrDefault(task.getKey(), 0.0))
+                .sum()
+            / 1e9
+            / seconds,
         (readWrittenBytes() - initialWrittenBytes) / 1e6 / seconds);
   }
 
@@ -109,26 +122,41 @@ public final class TimeMeter {
   /** The keys are a thread's id, a space, and its name without numbers. */
   private Map<String, Double> readThreadTicks() {
     Map<String, Double> ticks = new HashMap<>();
-    for (ProcessHandle process : coordinators) {
-      for (File task :
-          Objects.requireNonNullElse(
-              new File("/proc/" + process.pid() + "/task").listFiles(), new File[0])) {
-        String status = readFile(task.toPath().resolve("stat"));
-        if (!status.isEmpty()) {
-          String name = status.substring(status.indexOf('(') + 1, status.lastIndexOf(')'));
-          String pool =
-              name.contains(" Compiler")
-                  ? COMPILER_POOL
-                  : name.replaceAll("[-#]?\\d+$|-\\d.*|-$", "");
-          List<String> fields = splitFields(status.substring(status.lastIndexOf(')') + 1));
-          // These are utime and stime, the 14th and 15th fields of the whole line.
-          ticks.put(
-              task.getName() + " " + pool,
-              Double.parseDouble(fields.get(11)) + Double.parseDouble(fields.get(12)));
-        }
+    for (Path task : listTasks(coordinators)) {
+      String status = readFile(task.resolve("stat"));
+      if (!status.isEmpty()) {
+        String name = status.substring(status.indexOf('(') + 1, status.lastIndexOf(')'));
+        String pool =
+            name.contains(" Compiler")
+                ? COMPILER_POOL
+                : name.replaceAll("[-#]?\\d+$|-\\d.*|-$", "");
+        List<String> fields = splitFields(status.substring(status.lastIndexOf(')') + 1));
+        // These are utime and stime, the 14th and 15th fields of the whole line.
+        ticks.put(
+            task.getFileName() + " " + pool,
+            Double.parseDouble(fields.get(11)) + Double.parseDouble(fields.get(12)));
       }
     }
     return ticks;
+  }
+
+  private Map<Path, Double> readWaitNanos() {
+    Map<Path, Double> nanos = new HashMap<>();
+    for (Path task : Iterables.concat(listTasks(coordinators), listTasks(nodes))) {
+      List<String> fields = splitFields(readFile(task.resolve("schedstat")));
+      if (!fields.isEmpty()) {
+        nanos.put(task, Double.parseDouble(fields.get(1)));
+      }
+    }
+    return nanos;
+  }
+
+  private static List<Path> listTasks(List<ProcessHandle> processes) {
+    return processes.stream()
+        .map(process -> new File("/proc/" + process.pid() + "/task").listFiles())
+        .filter(Objects::nonNull)
+        .flatMap(tasks -> Stream.of(tasks).map(File::toPath))
+        .toList();
   }
 
   private double readWrittenBytes() {

@@ -79,8 +79,20 @@ class MeasurementTest {
     assertThat(summary.restarts()).isEqualTo(2);
   }
 
+  @Test
+  void uncompactedRowsetsAreLevelOnlyWhileTheirCountIsToleratedAndSteady() {
+    assertThat(isLevelledOff(second -> new Sample(30, 100L * second, 0), 64)).isTrue();
+    assertThat(isLevelledOff(second -> new Sample(65, 100L * second, 0), 64)).isFalse();
+    assertThat(isLevelledOff(second -> new Sample(second / 2, 100L * second, 0), 64)).isFalse();
+  }
+
   private static boolean isLevelledOff(IntFunction<Sample> samples) {
-    return RowsetSummary.summarizeSamples(IntStream.range(0, 100).mapToObj(samples).toList())
+    return isLevelledOff(samples, 0);
+  }
+
+  private static boolean isLevelledOff(IntFunction<Sample> samples, int toleratedRowsetCount) {
+    return RowsetSummary.summarizeSamples(
+            IntStream.range(0, 100).mapToObj(samples).toList(), toleratedRowsetCount)
         .levelledOff();
   }
 

@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,6 +21,8 @@ import java.util.stream.Collectors;
 final class SnapshotMatcher {
   /** Bounds the number of expected answers that are computed for one actual answer. */
   private static final int MAX_COMPARISON_COUNT = 300;
+
+  private static final int TOTALS_PER_ROW = 3;
 
   /** The loads that the answer certainly contains, and those that it certainly lacks. */
   record Match(List<SummarizedLoad> included, List<SummarizedLoad> excluded) {}
@@ -39,6 +43,7 @@ final class SnapshotMatcher {
 
   private final long missingDigest;
   private int comparisonCount;
+  private boolean hadOnlyOneCandidate;
   private Optional<Match> match = Optional.empty();
 
   /**
@@ -72,12 +77,24 @@ final class SnapshotMatcher {
   }
 
   Optional<Match> findMatch() {
-    return searchDigest(missingDigest, this::tryUnidentifiableSubsets) ? match : Optional.empty();
+    if (!searchDigest(missingDigest, this::tryUnidentifiableSubsets)
+        && !SubsetSearch.isExhaustive(identifiable.size())) {
+      Optional<BitSet> candidate = solveTotals();
+      hadOnlyOneCandidate = candidate.isPresent();
+      candidate
+          .filter(
+              subset ->
+                  subset.stream().mapToLong(index -> identifiable.get(index).digest()).sum()
+                      == missingDigest)
+          .ifPresent(this::tryUnidentifiableSubsets);
+    }
+    return match;
   }
 
   /** Returns whether a failed {@link #findMatch} has tried all subsets. */
   boolean wasExhaustive() {
-    return SubsetSearch.isExhaustive(identifiable.size()) && comparisonCount < MAX_COMPARISON_COUNT;
+    return (hadOnlyOneCandidate || SubsetSearch.isExhaustive(identifiable.size()))
+        && comparisonCount < MAX_COMPARISON_COUNT;
   }
 
   /**
@@ -101,6 +118,49 @@ final class SnapshotMatcher {
   private boolean searchDigest(long digest, Predicate<BitSet> acceptor) {
     return SubsetSearch.findSubset(
         identifiable.stream().mapToLong(Transaction::digest).toArray(), digest, acceptor);
+  }
+
+  /** Each count and sum of the answer is one equation. */
+  private Optional<BitSet> solveTotals() {
+    if (identifiable.size() > TOTALS_PER_ROW * answer.rows().size()) {
+      return Optional.empty();
+    }
+    Map<Long, Integer> offsetsByGroup = new HashMap<>();
+    long[] target = new long[TOTALS_PER_ROW * answer.rows().size()];
+    answer
+        .rows()
+        .forEach(
+            row -> offsetsByGroup.putIfAbsent(row.group(), TOTALS_PER_ROW * offsetsByGroup.size()));
+    answer
+        .rows()
+        .forEach(
+            row ->
+                createAdder(target, offsetsByGroup, 1)
+                    .acceptGroup(row.group(), row.count(), row.weightGrams(), row.auditCode()));
+    visitResultGroups(base, createAdder(target, offsetsByGroup, -1));
+    List<long[]> vectors = new ArrayList<>();
+    for (Transaction transaction : identifiable) {
+      vectors.add(new long[target.length]);
+      transaction
+          .loads()
+          .forEach(
+              load ->
+                  visitResultGroups(
+                      load.summary(), createAdder(vectors.getLast(), offsetsByGroup, 1)));
+    }
+    return LinearSystem.findOnlyCandidate(vectors, target);
+  }
+
+  private static Summary.GroupConsumer createAdder(
+      long[] vector, Map<Long, Integer> offsetsByGroup, int sign) {
+    return (group, count, weight, audit) -> {
+      Integer offset = offsetsByGroup.get(group);
+      if (offset != null) {
+        vector[offset] += sign * count;
+        vector[offset + 1] += sign * weight;
+        vector[offset + 2] += sign * audit;
+      }
+    };
   }
 
   /** Also returns true, without a match, to end a search that has used up its comparisons. */
@@ -172,15 +232,22 @@ final class SnapshotMatcher {
 
   private long digestSummary(Summary summary) {
     long[] digest = {0};
-    Summary.GroupConsumer consumer =
-        (group, count, weight, audit) ->
-            digest[0] += digestGroup(form.getResultGroup(group), count, weight, audit);
+    visitResultGroups(
+        summary,
+        (group, count, weight, audit) -> digest[0] += digestGroup(group, count, weight, audit));
+    return digest[0];
+  }
+
+  /** Passes the totals that count in the answer's rows, under the groups of those rows. */
+  private void visitResultGroups(Summary summary, Summary.GroupConsumer consumer) {
     if (form.coversAllGroups()) {
-      summary.forEachGroup(scope, consumer);
+      summary.forEachGroup(
+          scope,
+          (group, count, weight, audit) ->
+              consumer.acceptGroup(form.getResultGroup(group), count, weight, audit));
     } else {
       summary.forEachGroupOf(answer.rows(), scope, consumer);
     }
-    return digest[0];
   }
 
   /** Linear in the totals, so that the digests of loads add up to the digest of an answer. */

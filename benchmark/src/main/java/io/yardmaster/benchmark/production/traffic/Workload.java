@@ -1,8 +1,10 @@
 package io.yardmaster.benchmark.production.traffic;
 
+import com.google.common.primitives.Doubles;
 import io.yardmaster.benchmark.production.data.Dataset;
 import io.yardmaster.benchmark.production.data.FactTable;
 import io.yardmaster.benchmark.production.data.PlannedLoad;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,6 +20,27 @@ public interface Workload {
   List<LoadStream> listLoadStreams();
 
   List<QueryStream> listQueryStreams();
+
+  /**
+   * Returns one driver's datasets. Each, the busiest first, goes to the driver with the least input
+   * so far.
+   */
+  static List<Dataset> selectDatasets(List<Workload> workloads, int driverIndex, int driverCount) {
+    double[] ratesByDriver = new double[driverCount];
+    List<Dataset> selected = new ArrayList<>();
+    workloads.stream()
+        .flatMap(workload -> workload.getBytesPerSecondByDataset().entrySet().stream())
+        .sorted(Map.Entry.<Dataset, Double>comparingByValue().reversed())
+        .forEachOrdered(
+            entry -> {
+              int driver = Doubles.indexOf(ratesByDriver, Doubles.min(ratesByDriver));
+              ratesByDriver[driver] += entry.getValue();
+              if (driver == driverIndex) {
+                selected.add(entry.getKey());
+              }
+            });
+    return selected;
+  }
 
   /** Plans {@code keyCount} rows of one day, in loads of a few MB. */
   static List<PlannedLoad> planHistory(

@@ -65,6 +65,9 @@ class ProductionCheckerTest {
           .toList();
   private static final QueryTemplate HUB_TOTALS = TableQueries.SINGLE_TABLE_PANELS.getFirst();
 
+  /** Has too few rows to identify many loads by elimination. */
+  private static final QueryTemplate STATUS_TOTALS = TableQueries.UNCACHED;
+
   @TempDir Path directory;
   private final RandomGenerator random = new SplittableRandom(1);
   private final Domains domains =
@@ -223,7 +226,7 @@ class ProductionCheckerTest {
         storeRows(loads.get(index));
       }
     }
-    runQuery(HUB_TOTALS);
+    runQuery(STATUS_TOTALS);
     loads.forEach(load -> recordOutcome(load, sentNanos));
 
     assertThat(checkAnswers()).isEqualTo(new CheckResult(1, 0, List.of()));
@@ -236,7 +239,7 @@ class ProductionCheckerTest {
     long sentNanos = ++clock;
     storeRows(loads.getFirst());
     storeRows(loads.getLast());
-    runQuery(HUB_TOTALS);
+    runQuery(STATUS_TOTALS);
     loads.forEach(load -> recordOutcome(load, sentNanos));
     CheckResult withoutLookUp = checkAnswers();
     // This look-up overlaps one load that affects it, so it is decided.
@@ -250,6 +253,25 @@ class ProductionCheckerTest {
 
     assertThat(withoutLookUp).isEqualTo(new CheckResult(0, 1, List.of()));
     assertThat(checkAnswers()).isEqualTo(new CheckResult(2, 0, List.of()));
+  }
+
+  @Test
+  void decidesAnswersWithManyRowsWhateverTheOrderOfAcknowledgment()
+      throws SQLException, IOException {
+    assumeTrue(table.kind() == TableKind.EVENTS, "The search does not depend on the key model");
+    List<PlannedLoad> loads = Stream.generate(this::planLoad).limit(100).toList();
+    long sentNanos = ++clock;
+    for (int index = 0; index < loads.size(); index += 9) {
+      storeRows(loads.get(index));
+    }
+    runQuery(HUB_TOTALS);
+    storeRows(loads.get(1), ROW_COUNT - 1);
+    runQuery(HUB_TOTALS);
+    loads.forEach(load -> recordOutcome(load, sentNanos));
+
+    CheckResult result = checkAnswers();
+    assertThat(result.verifiedCount()).isOne();
+    assertThat(result.violations()).extracting(Violation::kind).containsExactly(Kind.PARTIAL);
   }
 
   private CheckResult checkAnswers() {
