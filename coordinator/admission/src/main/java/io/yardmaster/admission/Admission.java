@@ -135,6 +135,12 @@ public final class Admission {
     return smallQueues;
   }
 
+  /** Creates queues in which fragments wait for as long as large queries do. */
+  public NodeQueues createNodeQueues(String name, long limitPerNode, Settings settings, MeterRegistry registry) {
+    return new NodeQueues(
+        name, limitPerNode, readLimits(ResourceGroup.LARGE_QUERIES, settings), clock, registry);
+  }
+
   public ScanConcurrencyLimiter getScanConcurrencyLimiter() {
     return scanConcurrencyLimiter;
   }

@@ -46,12 +46,12 @@ public final class NodeQueues {
   }
 
   /** See {@link AdmissionQueue#requestPermit}. */
-  public Permit requestPermit(long nodeId, String user) {
+  public Permit requestPermit(long nodeId, String user, long amount) {
     AdmissionQueue queue = queuesByNodeId.get(nodeId);
     if (queue == null) {
       queue = createQueue(nodeId);
     }
-    return queue.requestPermit(user, 1);
+    return queue.requestPermit(user, amount);
   }
 
   /**
@@ -78,7 +78,7 @@ public final class NodeQueues {
 
   /** The lock keeps a new queue from missing a change of the limit. */
   private synchronized AdmissionQueue createQueue(long nodeId) {
-    String limitName = "the limit of nodeId=%d, concurrency".formatted(nodeId);
+    String limitName = "the limit of nodeId=%d, amount".formatted(nodeId);
     return queuesByNodeId.computeIfAbsent(
         nodeId,
         _ ->

@@ -16,6 +16,7 @@ record DispatchServices(
     ScanSplitter splitter,
     HedgePolicy hedgePolicy,
     FragmentMemoryLimit memoryLimit,
+    MergeMemory mergeMemory,
     Counter fragmentCounter,
     Counter nodeSecondsCounter,
     Counter scannedRowCounter,

@@ -7,6 +7,6 @@ import io.yardmaster.admission.Permit;
 public record NodePermits(NodeQueues queues, String user) {
 
   Permit requestPermit(long nodeId) {
-    return queues.requestPermit(nodeId, user);
+    return queues.requestPermit(nodeId, user, 1);
   }
 }

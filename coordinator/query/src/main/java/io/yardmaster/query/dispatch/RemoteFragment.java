@@ -52,6 +52,7 @@ final class RemoteFragment {
   private final NodeScan scan;
   private final String address;
   private final FragmentPermit permit;
+  private final FragmentPermit mergePermit;
   private Consumer<YardmasterException> failureHandler;
   private boolean pending = true;
   private boolean running;
@@ -66,6 +67,7 @@ final class RemoteFragment {
     this.scan = scan;
     this.address = group.getContext().image().getNode(scan.nodeId()).getAddress();
     this.permit = new FragmentPermit(services.eventLoop());
+    this.mergePermit = new FragmentPermit(services.eventLoop());
     this.failureHandler = group::fail;
   }
 
@@ -98,7 +100,11 @@ final class RemoteFragment {
    * cancelled first.
    */
   void runWhenGranted(Permit requestedPermit, Runnable startAction) {
-    permit.runWhenGranted(
+    runWhenGranted(permit, requestedPermit, startAction);
+  }
+
+  private void runWhenGranted(FragmentPermit holder, Permit requestedPermit, Runnable startAction) {
+    holder.runWhenGranted(
         requestedPermit,
         () ->
             group.execute(
@@ -113,9 +119,25 @@ final class RemoteFragment {
     permit.release();
   }
 
-  /** Starts a fragment whose single stream the coordinator reads. */
+  /** Starts a fragment whose single stream the coordinator reads, once its node has the memory. */
   void startForCoordinator(Plan plan, long bufferBytes, Consumer<Page> firstPageHandler) {
-    start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
+    Runnable startAction =
+        () -> start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
+    services
+        .mergeMemory()
+        .requestPermit(plan, scan, group.getContext().image())
+        .ifPresentOrElse(
+            requested ->
+                runWhenGranted(
+                    mergePermit,
+                    requested,
+                    () -> {
+                      if (!requested.isGranted()) {
+                        throw YardmasterException.from(requested.getGrant().exceptionNow());
+                      }
+                      startAction.run();
+                    }),
+            startAction);
   }
 
   /** Starts a fragment whose streams other fragments read. */
@@ -125,6 +147,7 @@ final class RemoteFragment {
 
   void fetchPageAfter(Page previous, Consumer<Page> pageHandler) {
     permit.endPause();
+    mergePermit.endPause();
     FetchPageRequest fetch =
         FragmentPages.createNextFetch(group.getQueryId(), fragmentId, previous);
     call(
@@ -142,6 +165,7 @@ final class RemoteFragment {
   void cancel() {
     pending = false;
     permit.release();
+    mergePermit.release();
     if (running) {
       running = false;
       CancelQueryRequest.Builder cancel =
@@ -233,8 +257,10 @@ final class RemoteFragment {
       awaitingReply = false;
       if (running) {
         permit.beginPause();
+        mergePermit.beginPause();
       } else {
         permit.release();
+        mergePermit.release();
       }
       for (OperatorStatistics statistics : page.getStatisticsList()) {
         services.nodeSecondsCounter().increment(statistics.getElapsedNanos() / 1e9);

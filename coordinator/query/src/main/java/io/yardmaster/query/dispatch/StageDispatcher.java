@@ -1,5 +1,6 @@
 package io.yardmaster.query.dispatch;
 
+import io.yardmaster.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
@@ -23,11 +24,13 @@ public final class StageDispatcher {
   public StageDispatcher(
       Settings settings,
       MeterRegistry meterRegistry,
+      Admission admission,
       StorageClient storageClient,
       LongPredicate isNodeAlive,
       EventLoop eventLoop,
       RandomGenerator random) {
     NodeResponsiveness responsiveness = new NodeResponsiveness(isNodeAlive, eventLoop);
+    long fragmentBytes = settings.get(QuerySettings.MAX_FRAGMENT_MEMORY_BYTES);
     services =
         new DispatchServices(
             storageClient,
@@ -38,7 +41,8 @@ public final class StageDispatcher {
             new ReplicaSelector(responsiveness, random),
             new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
-            new FragmentMemoryLimit(settings.get(QuerySettings.MAX_FRAGMENT_MEMORY_BYTES)),
+            new FragmentMemoryLimit(fragmentBytes),
+ new MergeMemory(admission.createNodeQueues("merge_memory", fragmentBytes > 0 ? fragmentBytes : Long.MAX_VALUE, settings, meterRegistry)),
             meterRegistry.counter("yardmaster.query.fragments"),
             meterRegistry.counter("yardmaster.query.fragment.seconds"),
             meterRegistry.counter("yardmaster.query.scan.rows"),

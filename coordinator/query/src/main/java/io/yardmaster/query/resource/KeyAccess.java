@@ -1,5 +1,6 @@
 package io.yardmaster.query.resource;
 
+import io.yardmaster.query.pruning.KeySeeks;
 import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
@@ -16,10 +17,7 @@ enum KeyAccess {
   NONE,
   /** The predicate has the first key column. Only a measurement shows how many rows that saves. */
   SEEK,
-  /**
-   * Equalities and IN lists fix the whole key, or its columns up to those of the distribution, for
-   * which users choose columns with many distinct values.
-   */
+  /** See {@link KeySeeks#countSelectiveSeeks}. */
   SELECTIVE_SEEK;
 
   static KeyAccess analyzeScan(PhysicalPlan.TableScan scan) {
@@ -31,21 +29,7 @@ enum KeyAccess {
         || !ColumnUsage.usesColumn(predicate, index -> tableIndex.applyAsInt(index) == 0)) {
       return NONE;
     }
-    BitSet fixedColumns = new BitSet();
-    for (Expr conjunct : predicate.getConjuncts()) {
-      if (conjunct instanceof Expr.Call(String function, _, List<Expr> arguments)
-          && (function.equals("equal") || function.equals("in"))
-          && arguments.getFirst() instanceof Expr.ColumnReference column
-          && Iterables.all(Iterables.skip(arguments, 1), Expr.Constant.class::isInstance)) {
-        fixedColumns.set(tableIndex.applyAsInt(column.index()));
-      }
-    }
-    int prefixLength = fixedColumns.nextClearBit(0);
-    List<Integer> distributionIds = table.definition().getDistribution().getColumnIdsList();
-    boolean fixesDistribution =
-        !distributionIds.isEmpty()
-            && Iterables.all(distributionIds, id -> table.getColumnIndex(id) < prefixLength);
-    return fixesDistribution || prefixLength >= table.definition().getKeyColumnCount()
+    return KeySeeks.countSelectiveSeeks(table, columns, predicate).isPresent()
         ? SELECTIVE_SEEK
         : SEEK;
   }

@@ -147,6 +147,18 @@ public final class TestWarehouse {
     return createTable(name, List.of(), createRanges(List.of()), List.of(ID), bucketCount);
   }
 
+  /** Creates a table of one tablet, into which no rows can be loaded. */
+  public Table createWideTable(String name, KeyModel model, int columnCount) {
+    Table narrow = createUnpartitionedTable(name, 1);
+    TableDefinition.Builder definition = narrow.definition().toBuilder().setKeyModel(model);
+    for (int columnId = COLUMN_NAMES.size(); columnId < columnCount; columnId++) {
+      definition.addColumnsBuilder().setName("c" + columnId).setColumn(getColumn(columnId));
+    }
+    Table table = new Table(narrow.id(), 1, name, definition.build(), narrow.partitions());
+    catalog = catalog.withTable(table);
+    return table;
+  }
+
   public Table createTable(
       String name,
       List<Integer> partitionColumnIds,

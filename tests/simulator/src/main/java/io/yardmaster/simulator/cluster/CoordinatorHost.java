@@ -109,6 +109,7 @@ public final class CoordinatorHost extends Host {
         new StageDispatcher(
             settings,
             meters,
+            admission,
             transport,
             context.health()::isNodeAlive,
             process.createEventLoop(),
