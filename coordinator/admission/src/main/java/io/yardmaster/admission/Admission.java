@@ -136,7 +136,8 @@ public final class Admission {
   }
 
   /** Creates queues in which fragments wait for as long as large queries do. */
-  public NodeQueues createNodeQueues(String name, long limitPerNode, Settings settings, MeterRegistry registry) {
+  public NodeQueues createNodeQueues(
+      String name, long limitPerNode, Settings settings, MeterRegistry registry) {
     return new NodeQueues(
         name, limitPerNode, readLimits(ResourceGroup.LARGE_QUERIES, settings), clock, registry);
   }

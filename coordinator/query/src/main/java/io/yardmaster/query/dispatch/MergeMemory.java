@@ -62,7 +62,9 @@ record MergeMemory(NodeQueues queues) {
     long seekCount =
         operator.hasPredicate()
             ? KeySeeks.countSelectiveSeeks(
-                    table, operator.getColumnsList(), ExpressionCodec.decode(operator.getPredicate()))
+                    table,
+                    operator.getColumnsList(),
+                    ExpressionCodec.decode(operator.getPredicate()))
                 .orElse(Long.MAX_VALUE)
             : Long.MAX_VALUE;
     long mergedRowCount =

@@ -122,7 +122,8 @@ final class RemoteFragment {
   /** Starts a fragment whose single stream the coordinator reads, once its node has the memory. */
   void startForCoordinator(Plan plan, long bufferBytes, Consumer<Page> firstPageHandler) {
     Runnable startAction =
-        () -> start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
+        () ->
+            start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
     services
         .mergeMemory()
         .requestPermit(plan, scan, group.getContext().image())

@@ -1,7 +1,7 @@
 package io.yardmaster.query.dispatch;
 
-import io.yardmaster.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.query.QuerySettings;
@@ -42,7 +42,12 @@ public final class StageDispatcher {
             new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
             new FragmentMemoryLimit(fragmentBytes),
- new MergeMemory(admission.createNodeQueues("merge_memory", fragmentBytes > 0 ? fragmentBytes : Long.MAX_VALUE, settings, meterRegistry)),
+            new MergeMemory(
+                admission.createNodeQueues(
+                    "merge_memory",
+                    fragmentBytes > 0 ? fragmentBytes : Long.MAX_VALUE,
+                    settings,
+                    meterRegistry)),
             meterRegistry.counter("yardmaster.query.fragments"),
             meterRegistry.counter("yardmaster.query.fragment.seconds"),
             meterRegistry.counter("yardmaster.query.scan.rows"),

@@ -64,7 +64,8 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     EventLoop eventLoop = admission.getClock();
     long cacheBytes = admission.getMemory(MemoryShare.RESULT_CACHE).getLimit();
     StageDispatcher dispatcher =
-        new StageDispatcher(settings, meterRegistry, admission, storageClient, isNodeAlive, eventLoop, random);
+        new StageDispatcher(
+            settings, meterRegistry, admission, storageClient, isNodeAlive, eventLoop, random);
     services =
         new ExecutionServices(
             eventLoop,

@@ -1,13 +1,11 @@
 package io.yardmaster.query.resource;
 
-import io.yardmaster.query.pruning.KeySeeks;
-import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.ColumnUsage;
-import java.util.BitSet;
+import io.yardmaster.query.pruning.KeySeeks;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
