@@ -92,7 +92,7 @@ def check_findings():
         ("ERROR UNKNOWN_TABLET", "partition", lambda line: line["tablets"].pop()),
         ("RISK EMPTY_PASSWORD", "user", lambda line: line.pop("password_hash")),
         ("unknown_field", "node", lambda line: line.update(unknown_field=1)),
-        ("format_version", "header", lambda line: line.update(format_version=4)),
+        ("format_version", "header", lambda line: line.update(format_version=5)),
     ]
     manifests = [("ERROR UNEXPLAINED_VERSION", rehearsal_lines)]
     for expected, line_type, edit_line in edits:

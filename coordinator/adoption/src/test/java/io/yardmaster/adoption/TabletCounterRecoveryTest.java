@@ -83,7 +83,7 @@ class TabletCounterRecoveryTest {
     fixture.getClient().executeSql("ALTER SYSTEM FINALIZE CUTOVER");
     TABLES.forEach(this::createTable);
     preparedTxnId = stageLoad("two_phase", ROWS_PER_LOAD, /* isExpected= */ true).txnId();
-    assertThat(exportManifest()).contains("\"format_version\":3");
+    assertThat(exportManifest()).contains("\"format_version\":4");
     fixture
         .getClient()
         .executeSql("ALTER TABLE freight.shared ADD PARTITION late VALUES [('1'), ('2'))");

@@ -28,6 +28,7 @@ import io.yardmaster.master.repair.PlacementScanner;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.repair.ReportReconciler;
 import io.yardmaster.master.transaction.Publisher;
+import io.yardmaster.master.transaction.RequestedHolds;
 import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.master.transaction.TransactionMonitor;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -50,6 +51,7 @@ final class ActiveMaster implements MemberService {
   private final RepairScheduler repairs;
   private final ReportReconciler reports;
   private final TransactionManager transactions;
+  private final RequestedHolds requestedHolds;
   private final CommandExecutor commands;
 
   ActiveMaster(MasterContext masterContext) {
@@ -68,6 +70,7 @@ final class ActiveMaster implements MemberService {
             new TransactionMonitor(masterContext, nodes, repairs, nodeCommands),
             repairs,
             nodeCommands);
+    requestedHolds = new RequestedHolds(masterContext, transactions);
     commands =
         new CommandExecutor(
             masterContext,
@@ -100,10 +103,7 @@ final class ActiveMaster implements MemberService {
                     .setJournalIndex(masterContext.getImage().journalIndex())
                     .build());
     switch (record.getKindCase()) {
-      case COMMIT ->
-          repairs.runCommit(
-              record.getCommit().getTableId(),
-              () -> transactions.commit(record.getCommit(), callback));
+      case COMMIT -> transactions.commit(record.getCommit(), callback);
       case COMMIT_PRECOMMITTED ->
           transactions.commitPrecommitted(record.getCommitPrecommitted(), callback);
       case ABORT -> transactions.abort(record.getAbort(), callback);
@@ -163,12 +163,12 @@ final class ActiveMaster implements MemberService {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
-          transactions.holdCommits(
+          requestedHolds.holdCommits(
               request.getHoldCommitsTableId(),
               request.getHolderAttemptId(),
               Set.copyOf(request.getAwaitedPartitionIdsList()),
               onSuccess);
-      case LOAD_FENCE -> transactions.fenceLoads(request.getLoadFence(), onSuccess);
+      case LOAD_FENCE -> requestedHolds.fenceLoads(request.getLoadFence(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case DISCARD_LOST_ROWS_TXN_ID ->
           transactions.discardLostRows(

@@ -48,6 +48,7 @@ abstract class ActiveMasterTestBase {
   @BeforeEach
   void startMaster() {
     appendRecord(JournalRecord.newBuilder().setBeginEpoch(BeginEpoch.newBuilder().setClusterId(1)));
+    raiseFeatureLevel(getInitialFeatureLevel());
     master = new ActiveMaster(masterContext);
     executeCommand(
         Command.newBuilder().setAddNodes(Command.AddNodes.newBuilder().addAddresses("a:1")));
@@ -62,6 +63,10 @@ abstract class ActiveMasterTestBase {
                 Command.newBuilder()
                     .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")))
             .getObjectId();
+  }
+
+  int getInitialFeatureLevel() {
+    return 3;
   }
 
   MasterEnvironment createEnvironment() {
@@ -181,8 +186,7 @@ abstract class ActiveMasterTestBase {
         .setLabel("load-" + commit.getTxnId())
         .setDatabaseName(DATABASE)
         .setTableName(table.name())
-        .setResolutionIndex(image.journalIndex())
-        .setResolutionFeatureLevel(image.featureLevel());
+        .setResolutionIndex(image.journalIndex());
     commit.addPartitionsBuilder().setPartitionId(table.getPartition("p").id()).setRowCount(1);
     StagedReplicas.Builder staged = commit.getStagedBuilder().setReplicaIdLimit(image.nextId());
     for (StorageNode node : image.nodes().values()) {

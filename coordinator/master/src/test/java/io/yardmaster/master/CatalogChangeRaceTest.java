@@ -3,7 +3,6 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.OutcomeReply;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
@@ -17,16 +16,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL between the steps of a load, at each feature level. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class CatalogChangeRaceTest extends ActiveMasterTestBase {
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void abortsCommitBehindSwapInFlight(int level) {
-    raiseFeatureLevel(level);
+  @Parameter int featureLevel;
+
+  @Override
+  int getInitialFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Test
+  void abortsCommitBehindSwapInFlight() {
     Commit.Builder commit = createCommit();
     CompletableFuture<OutcomeReply> swap = sendCommand(createSwap());
 
@@ -35,10 +41,8 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     assertThat(executeCommit(createCommit()).getState()).isEqualTo(TransactionState.COMMITTED);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void refusesSwapBehindPrecommitInFlight(int level) {
-    raiseFeatureLevel(level);
+  @Test
+  void refusesSwapBehindPrecommitInFlight() {
     CompletableFuture<OutcomeReply> precommit = sendCommit(createPrecommit());
 
     assertThat(executeCommand(createSwap()).getErrorMessage()).contains("is pre-committed");
@@ -68,7 +72,6 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   @Test
   void precommitReservesItsNameAfterRename() {
-    raiseFeatureLevel(3);
     Commit.Builder precommit = createPrecommit();
     executeCommit(precommit);
 
@@ -81,23 +84,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   }
 
   @Test
-  void refusesRenameAndDropBesidePrecommitAtLevelOne() {
-    executeCommit(createPrecommit());
-
-    assertThat(executeCommand(createRename(liveId, "old")).getErrorMessage())
-        .contains("is pre-committed");
-    assertThat(
-            executeCommand(
-                    Command.newBuilder()
-                        .setDropTable(Command.DropTable.newBuilder().setTableId(liveId)))
-                .getErrorMessage())
-        .contains("is pre-committed");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void forcedTruncateInFlightAbortsPrecommit(int level) {
-    raiseFeatureLevel(level);
+  void forcedTruncateInFlightAbortsPrecommit() {
     long txnId = executeCommit(createPrecommit()).getTxnId();
     var _ =
         sendCommand(
@@ -108,40 +95,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RA4: a pre-commit commits into a partition that release 0.1.0 has dropped",
-      withExceptions = AssertionError.class)
-  void abortsPrecommitWhosePartitionAnEarlierReleaseDropped() {
-    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
-    long txnId = executeCommit(createPrecommit()).getTxnId();
-    JournalRecord.Builder drop = JournalRecord.newBuilder();
-    drop.getCommandBuilder()
-        .getCommandBuilder()
-        .getDropPartitionsBuilder()
-        .setTableId(liveId)
-        .addNames("p");
-    appendRecord(drop);
-    restartMaster();
-
-    assertThat(commitPrecommitted(txnId).getState()).isEqualTo(TransactionState.ABORTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-6: a load of an earlier release names no table, and commits across a swap",
-      withExceptions = AssertionError.class)
-  void abortsCommitOfEarlierReleaseAfterSwap() {
-    raiseFeatureLevel(2);
-    Commit.Builder commit = createCommit();
-    commit.getLabelsBuilder(0).clear().setLabel("batch");
-    executeCommand(createSwap());
-
-    assertThat(executeCommit(commit).getState()).isEqualTo(TransactionState.ABORTED);
-  }
-
-  @Test
   void swapUnderNewNameConflictsWithEarlierLoads() {
-    raiseFeatureLevel(3);
     Commit.Builder openLoad = createCommit();
     long txnId = executeCommit(createPrecommit()).getTxnId();
     executeCommand(createRename(liveId, "events"));
@@ -165,10 +119,8 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
         .setRenameTable(Command.RenameTable.newBuilder().setTableId(tableId).setNewName(newName));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void recoveryDisplacesNoPartitionWithOtherKeys(int level) {
-    raiseFeatureLevel(level);
+  @Test
+  void recoveryDisplacesNoPartitionWithOtherKeys() {
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     addPartition("q", 1);
     executeCommand(
@@ -191,7 +143,6 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   @Test
   void recoveryDisplacesNoPartitionInFlight() {
-    raiseFeatureLevel(3);
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     Command.Builder drop = Command.newBuilder();
     drop.getDropPartitionsBuilder().setTableId(liveId).addNames("p");
@@ -216,21 +167,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   @Test
   void dropsOnlyUnloadedTablesOfClosedIdBlock() {
-    raiseFeatureLevel(3);
-    assertOnlyUnloadedTablesAreDropped();
-  }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "LEADS-3: below level 3, the empty table of an interrupted CREATE TABLE AS SELECT stays",
-      withExceptions = AssertionError.class)
-  void dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo() {
-    raiseFeatureLevel(2);
-    assertOnlyUnloadedTablesAreDropped();
-  }
-
-  private void assertOnlyUnloadedTablesAreDropped() {
     executeCommand(createRename(liveId, "old"));
     long loaderTxnId = masterContext.getImage().idBlocks().get("c:1").getFirstTxnId();
     for (String name : List.of("live", "unloaded")) {
@@ -253,25 +190,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   @Test
   void temporaryPartitionExpiresByTimeoutInsteadOfClock() {
-    raiseFeatureLevel(3);
-    long partitionId = assertTemporaryPartitionSurvivesClockSkew();
 
-    loop.runFor(Duration.ofSeconds(15));
-    assertThat(masterContext.getImage().partitions()).doesNotContainKey(partitionId);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "HISTORY-8: at level 2, a master whose clock is ahead drops an overwrite's partitions",
-      withExceptions = AssertionError.class)
-  void temporaryPartitionSurvivesClockSkewAtLevelTwo() {
-    raiseFeatureLevel(2);
-    var _ = assertTemporaryPartitionSurvivesClockSkew();
-  }
-
-  /** Returns the id of the partition, one second before its timeout. */
-  private long assertTemporaryPartitionSurvivesClockSkew() {
     Command.Builder addition = Command.newBuilder();
     addition
         .getAddPartitionsBuilder()
@@ -281,18 +200,17 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
         .getStagingBuilder()
         .setArea("overwrite")
         .setExpiryTimeMillis(-1)
-        .setTimeoutMillis(masterContext.getImage().supports(Feature.STAGING_TIMEOUTS) ? 60_000 : 0);
+        .setTimeoutMillis(60_000);
     long partitionId = executeCommand(addition).getPartitionIds(0);
 
     loop.runFor(Duration.ofSeconds(59));
     assertThat(masterContext.getImage().partitions()).containsKey(partitionId);
-    return partitionId;
+    loop.runFor(Duration.ofSeconds(15));
+    assertThat(masterContext.getImage().partitions()).doesNotContainKey(partitionId);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void loadFollowsRenamesUntilAnotherTableTakesIntermediateName(int level) {
-    raiseFeatureLevel(level);
+  @Test
+  void loadFollowsRenamesUntilAnotherTableTakesIntermediateName() {
     Commit.Builder first = createCommit();
     Commit.Builder second = createCommit();
     Commit.Builder third = createCommit();
@@ -308,7 +226,17 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   }
 
   @Test
-  void swapUnderNewNameAbortsLoadAtLevelOne() {
+  void loadFollowsRenameAcrossFailoverOnlyIfReplayChecksNames() {
+    Commit.Builder load = createCommit();
+    executeCommand(createRename(liveId, "old"));
+    restartMaster();
+
+    assertThat(executeCommit(load).getState())
+        .isEqualTo(featureLevel == 3 ? TransactionState.ABORTED : TransactionState.COMMITTED);
+  }
+
+  @Test
+  void swapUnderNewNameAbortsLoad() {
     Commit.Builder load = createCommit();
     executeCommand(createRename(liveId, "events"));
     executeCommand(createSwap());
@@ -344,20 +272,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
 
   @Test
   void dropsTableThatIsCreatedAfterItsLoaderWasAborted() {
-    raiseFeatureLevel(3);
-    assertTableOfAbortedLoaderIsDropped();
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-18: below level 3, a table stays after a creation with an unknown outcome",
-      withExceptions = AssertionError.class)
-  void dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo() {
-    raiseFeatureLevel(2);
-    assertTableOfAbortedLoaderIsDropped();
-  }
-
-  private void assertTableOfAbortedLoaderIsDropped() {
     long loaderTxnId = createCommit().getTxnId();
     appendRecord(JournalRecord.newBuilder().setAbort(Abort.newBuilder().setTxnId(loaderTxnId)));
     Command.Builder creation = defineTable("late");
@@ -369,10 +284,8 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     assertThat(masterContext.getImage().catalog().findTable(DATABASE, "late")).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void purgesOnlyTableWithoutCommitInFlight(int level) {
-    raiseFeatureLevel(level);
+  @Test
+  void purgesOnlyTableWithoutCommitInFlight() {
     var _ = sendCommit(createCommit());
 
     for (long tableId : List.of(liveId, stagingId)) {

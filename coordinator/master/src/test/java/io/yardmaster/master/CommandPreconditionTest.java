@@ -18,11 +18,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands with preconditions, or with several steps, beside other records. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class CommandPreconditionTest extends ActiveMasterTestBase {
+  @Parameter int featureLevel;
+
+  @Override
+  int getInitialFeatureLevel() {
+    return featureLevel;
+  }
+
   /** Unless null, the nodes reply once it completes. */
   private CompletableFuture<Boolean> nodeAvailability;
 
@@ -47,10 +57,8 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
         stub.meterRegistry());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void refusesDropBehindSwapInFlight(int level) {
-    raiseFeatureLevel(level);
+  @Test
+  void refusesDropBehindSwapInFlight() {
     Command.Builder swap = Command.newBuilder();
     swap.getSwapTablesBuilder().setTableId(liveId).setOtherTableId(stagingId);
     var _ = sendCommand(swap);
@@ -60,6 +68,18 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
     assertThat(executeCommand(drop).getErrorCode()).isEqualTo("CONFLICT");
     assertThat(masterContext.getImage().catalog().getTable(DATABASE, "live").id())
         .isEqualTo(stagingId);
+  }
+
+  @Test
+  void renameDelaysCommitsIntoOtherTablesOnlyAtLevelThree() {
+    Command.Builder rename = resolveStaging();
+    rename.getRenameTableBuilder().setTableId(stagingId).setNewName("old");
+    var renameReply = sendCommand(rename);
+
+    long commitIndex = executeCommit(createCommit()).getJournalIndex();
+
+    assertThat(commitIndex < renameReply.resultNow().getJournalIndex())
+        .isEqualTo(featureLevel == 4);
   }
 
   @Test
@@ -177,7 +197,6 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
   }
 
   private void createPartitions() {
-    raiseFeatureLevel(3);
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     addPartition("q", 1);
   }

@@ -17,51 +17,40 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the master checks before it journals a commit, and what a hold of commits waits for. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class CommitCheckTest extends ActiveMasterTestBase {
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void refusesDeletionOnlyAfterLoadIntoUnknownPartition(int level) {
-    raiseFeatureLevel(level);
-    assertOnlyLoadIntoUnknownPartitionConflicts(this::createDeletion);
+  @Parameter int featureLevel;
+
+  @Override
+  int getInitialFeatureLevel() {
+    return featureLevel;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRITES-8: a DELETE of an earlier release does not list the partitions that it knows",
-      withExceptions = AssertionError.class)
-  void refusesDeletionOfEarlierReleaseAfterLoadIntoUnknownPartition() {
-    raiseFeatureLevel(2);
-    assertOnlyLoadIntoUnknownPartitionConflicts(
-        () -> {
-          Commit.Builder deletion = createDeletion().clearMasterChecks();
-          deletion.getPartitionsBuilder(0).setDeletesKeys(true);
-          return deletion;
-        });
-  }
+  void refusesDeletionOnlyAfterLoadIntoUnknownPartition() {
 
-  private void assertOnlyLoadIntoUnknownPartitionConflicts(Supplier<Commit.Builder> deletions) {
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     long partitionId = addPartition("added", 1);
-    assertThat(executeCommit(deletions.get()).getState()).isEqualTo(TransactionState.COMMITTED);
+    assertThat(executeCommit(createDeletion()).getState()).isEqualTo(TransactionState.COMMITTED);
 
     Commit.Builder load = createCommit();
     load.addPartitionsBuilder().setPartitionId(partitionId);
     var _ = sendCommit(load);
 
-    assertThat(executeCommit(deletions.get()).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+    assertThat(executeCommit(createDeletion()).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesCommittedAttemptAfterReleaseOfItsLabel(boolean namesLabel) {
-    raiseFeatureLevel(2);
     long txnId = executeCommit(createAttempt(7)).getTxnId();
     Command.Builder release = Command.newBuilder();
     release.getReleaseLabelsBuilder().setDatabase(DATABASE).setForce(true);
@@ -79,7 +68,6 @@ class CommitCheckTest extends ActiveMasterTestBase {
 
   @Test
   void repeatedPrecommitInFlightIsNotAbortedByFence() {
-    raiseFeatureLevel(2);
     Commit.Builder precommit = createPrecommit();
     var _ = sendCommit(precommit);
     var _ =
@@ -104,7 +92,8 @@ class CommitCheckTest extends ActiveMasterTestBase {
     TransactionStatus status = executeCommit(commit);
 
     assertThat(status.getState()).isEqualTo(TransactionState.ABORTED);
-    assertThat(status.getAbortReason()).contains("replaced or renamed");
+    assertThat(status.getAbortReason())
+        .contains(featureLevel == 3 ? "replaced or renamed" : "is closed");
   }
 
   @Test
@@ -147,7 +136,6 @@ class CommitCheckTest extends ActiveMasterTestBase {
 
   @Test
   void abortsCommitWhoseReplayWouldThrow() {
-    raiseFeatureLevel(3);
     Commit.Builder malformed = createCommit();
     // Replay throws when it reads the label of a transaction with an invalid state.
     TransactionStore transactionStore = masterContext.getTransactionStore();
@@ -163,6 +151,37 @@ class CommitCheckTest extends ActiveMasterTestBase {
 
     assertThat(executeCommit(malformed).getAbortReason()).contains("cannot be replayed");
     assertThat(executeCommit(createCommit()).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
+  void journalsCommitOfSeveralTablesOnlyAtLevelFour() {
+    Commit.Builder commit = createCommitOfBothTables();
+
+    TransactionStatus status = executeCommit(commit);
+
+    assertThat(status.getState())
+        .isEqualTo(featureLevel == 3 ? TransactionState.ABORTED : TransactionState.COMMITTED);
+    assertThat(status.getOtherTableIdsCount()).isEqualTo(featureLevel - 3);
+  }
+
+  @Test
+  void commitWaitsForHoldOfItsSecondTable() {
+    var _ = sendAdminRequest(AdminRequest.newBuilder().setHoldCommitsTableId(stagingId));
+    var reply = sendCommit(createCommitOfBothTables());
+
+    loop.runFor(Duration.ofSeconds(1));
+    assertThat(reply).isNotDone();
+    loop.runFor(Duration.ofSeconds(2));
+    assertThat(reply).isDone();
+  }
+
+  private Commit.Builder createCommitOfBothTables() {
+    Commit.Builder commit = createCommit().addOtherTableIds(stagingId);
+    commit
+        .addPartitionsBuilder()
+        .setPartitionId(
+            masterContext.getImage().catalog().getTable(stagingId).getPartition("p").id());
+    return commit;
   }
 
   private Commit.Builder createDeletion() {

@@ -112,7 +112,19 @@ public enum Feature {
   /** A fetched delta says how long the nodes took to read it. */
   DELTA_READ_COSTS(4),
   /** The journal has an identity, by which its members refuse the members of another journal. */
-  JOURNAL_IDENTITY(3);
+  JOURNAL_IDENTITY(3),
+
+  /** A commit writes to several tables of one database. */
+  MULTI_TABLE_COMMITS(4),
+
+  /** Replay checks a commit's table names, its predecessor and the attempts of released labels. */
+  COMMIT_PRECONDITIONS(4),
+
+  /** The image has jobs, which commands and commits update. */
+  JOBS(4),
+
+  /** Manifests of version 4, with jobs and transactions of several tables. */
+  MANIFEST_VERSION_4(4);
 
   private final int level;
 

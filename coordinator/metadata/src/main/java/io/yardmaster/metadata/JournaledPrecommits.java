@@ -2,6 +2,7 @@ package io.yardmaster.metadata;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 
 /**
@@ -30,5 +31,10 @@ public final class JournaledPrecommits {
   public static boolean hasCapacity(ClusterState cluster, ByteString rows) {
     return rows.isEmpty()
         || cluster.getJournaledPrecommitBytes() + computeRetainedBytes(rows) <= MAX_TOTAL_BYTES;
+  }
+
+  /** Returns whether {@code commit} has the rows of pre-commits. It then has no other load. */
+  public static boolean isSecondPhase(Commit commit) {
+    return commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
   }
 }

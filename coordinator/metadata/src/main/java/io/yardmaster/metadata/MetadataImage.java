@@ -7,6 +7,7 @@ import io.yardmaster.common.IdRanges;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.SkippedIds;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -32,6 +33,7 @@ import org.pcollections.TreePMap;
  * @param partitions by id, including recycled ones
  * @param unfinishedTransactions by txn_id
  * @param idBlocks the open ones, by coordinator address
+ * @param jobs by id, including finished ones
  */
 public record MetadataImage(
     long journalIndex,
@@ -41,7 +43,8 @@ public record MetadataImage(
     Accounts accounts,
     PSortedMap<Long, Partition> partitions,
     PSortedMap<Long, UnfinishedTransaction> unfinishedTransactions,
-    PSortedMap<String, IdBlock> idBlocks) {
+    PSortedMap<String, IdBlock> idBlocks,
+    PSortedMap<Long, Job> jobs) {
 
   /** Stands for the tier of an adoption that has not begun ({@link Feature#AWAITED_ADOPTION}). */
   public static final long AWAITED_CLUSTER_ID = -1;
@@ -61,6 +64,28 @@ public record MetadataImage(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty());
+
+  /** Creates an image without jobs. */
+  public MetadataImage(
+      long journalIndex,
+      ClusterState cluster,
+      PSortedMap<Long, StorageNode> nodes,
+      Catalog catalog,
+      Accounts accounts,
+      PSortedMap<Long, Partition> partitions,
+      PSortedMap<Long, UnfinishedTransaction> unfinishedTransactions,
+      PSortedMap<String, IdBlock> idBlocks) {
+    this(
+        journalIndex,
+        cluster,
+        nodes,
+        catalog,
+        accounts,
+        partitions,
+        unfinishedTransactions,
+        idBlocks,
+        TreePMap.empty());
+  }
 
   public long epoch() {
     return cluster.getEpoch();
@@ -91,6 +116,16 @@ public record MetadataImage(
    */
   public boolean isCutOverFinal() {
     return cluster.getManifestDigest().isEmpty() || cluster.getCutOverFinal();
+  }
+
+  /**
+   * Throws {@code NOT_SUPPORTED}, naming {@code operation}, unless {@link #isCutOverFinal} holds.
+   */
+  public void requireFinalCutOver(String operation) {
+    if (!isCutOverFinal()) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED, operation + " needs ALTER SYSTEM FINALIZE CUTOVER first");
+    }
   }
 
   /** Returns whether the catalog is incomplete until {@code adopt run} has ended. */
@@ -251,7 +286,8 @@ public record MetadataImage(
         accounts,
         refreshed,
         unfinishedTransactions,
-        idBlocks);
+        idBlocks,
+        jobs);
   }
 
   /** Starts a request to a node, stamped with the cluster id and this image's epoch (O1). */

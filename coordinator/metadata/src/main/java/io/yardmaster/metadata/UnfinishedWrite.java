@@ -35,7 +35,7 @@ public record UnfinishedWrite(TransactionStatus transaction, PartitionWrite writ
     return image.unfinishedTransactions().values().stream()
         .filter(transaction -> !JournaledPrecommits.isJournaled(transaction))
         .map(UnfinishedTransaction::getStatus)
-        .filter(status -> status.getTableId() == partition.tableId())
+        .filter(status -> TransactionTables.includes(status, partition.tableId()))
         .flatMap(
             status ->
                 status.getPartitionsList().stream()

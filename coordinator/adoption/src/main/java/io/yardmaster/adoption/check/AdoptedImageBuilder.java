@@ -17,10 +17,11 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.StagedAcknowledgments;
-import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -63,7 +64,10 @@ final class AdoptedImageBuilder {
   }
 
   MetadataImage buildImage(
-      Catalog catalog, Accounts accounts, Iterable<StoredReplica> allReplicas) {
+      Catalog catalog,
+      Accounts accounts,
+      PSortedMap<Long, Job> jobs,
+      Iterable<StoredReplica> allReplicas) {
     PSortedMap<Long, Partition> partitions = TreePMap.empty();
     for (ObservedPartition observed : target.partitions().values()) {
       recordUncheckedReplicas(observed.partition());
@@ -87,20 +91,23 @@ final class AdoptedImageBuilder {
         accounts,
         partitions,
         transactions,
-        TreePMap.empty());
+        TreePMap.empty(),
+        jobs);
   }
 
   /** No manifest says whether a write deletes keys or needs them to exist, so it may do both. */
   private TransactionStatus assumeKeyConflicts(TransactionStatus status) {
-    Table table = requireNonNull(manifest.catalog().tables().get(status.getTableId()));
-    if (table.definition().getKeyModel() == KeyModel.UNIQUE) {
-      TransactionStatus.Builder conflicting = status.toBuilder();
-      conflicting
-          .getPartitionsBuilderList()
-          .forEach(write -> write.setDeletesKeys(true).setKeysReadIndex(1));
-      return conflicting.build();
+    TransactionStatus.Builder result = status.toBuilder();
+    for (PartitionWrite.Builder write : result.getPartitionsBuilderList()) {
+      if (manifest
+              .getTableOf(manifest.getPartition(write.getPartitionId()))
+              .definition()
+              .getKeyModel()
+          == KeyModel.UNIQUE) {
+        write.setDeletesKeys(true).setKeysReadIndex(1);
+      }
     }
-    return status;
+    return result.build();
   }
 
   private ClusterState buildClusterState(Iterable<StoredReplica> allReplicas) {

@@ -137,7 +137,11 @@ public final class AdoptionPlanner {
 
       MetadataImage image =
           new AdoptedImageBuilder(manifest, target, probe, fence.getEpoch(probe))
-              .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
+              .buildImage(
+                  catalog,
+                  accounts,
+                  AdoptedJobs.adoptJobs(manifest.jobs(), recover),
+                  Iterables.concat(replicas.values()));
       return new AdoptionPlan(
           reader.readDigest(),
           redoLogs.addRedoLogs(image),
@@ -165,7 +169,8 @@ public final class AdoptionPlanner {
         listed.accounts(),
         listed.partitions(),
         listed.unfinishedTransactions(),
-        TreePMap.empty());
+        TreePMap.empty(),
+        listed.jobs());
   }
 
   private void checkFence(ProbeResult probe) {

@@ -114,6 +114,7 @@ public final class NodeCheck {
             manifest.accounts(),
             TreePMap.from(partitions),
             manifest.unfinishedTransactions(),
-            TreePMap.empty());
+            TreePMap.empty(),
+            manifest.jobs());
   }
 }

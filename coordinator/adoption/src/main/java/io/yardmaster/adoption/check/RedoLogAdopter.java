@@ -71,7 +71,8 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
         image.accounts(),
         partitions,
         image.unfinishedTransactions(),
-        image.idBlocks());
+        image.idBlocks(),
+        image.jobs());
   }
 
   private static Tablet createTablet(List<StoredReplica> copies) {

@@ -9,6 +9,7 @@ import com.google.common.net.HostAndPort;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
 import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
+import io.yardmaster.adoption.manifest.ManifestLine.JobLine;
 import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;
 import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
@@ -25,6 +26,7 @@ import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -37,6 +39,7 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
@@ -68,6 +71,7 @@ final class ManifestDecoder {
   private ClusterState cluster;
   private final Map<Long, StorageNode> nodes = new HashMap<>();
   private final Map<Long, Partition> partitions = new HashMap<>();
+  private final Map<Long, Job> jobs = new HashMap<>();
   private final TransactionDecoder transactions = new TransactionDecoder(partitions);
   private final Set<String> addresses = new HashSet<>();
   private final LongSet objectIds = new LongOpenHashSet();
@@ -107,6 +111,7 @@ final class ManifestDecoder {
       case TableLine table -> addTable(table);
       case PartitionLine partition -> addPartition(partition);
       case TransactionLine transaction -> addTransaction(transaction);
+      case JobLine job -> addJob(job);
       case HeaderLine _, LabelLine _, EndLine _ ->
           throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The line is out of order");
     }
@@ -125,7 +130,8 @@ final class ManifestDecoder {
         accounts,
         TreePMap.from(partitions),
         unfinished,
-        TreePMap.empty());
+        TreePMap.empty(),
+        TreePMap.from(jobs));
   }
 
   /**
@@ -223,8 +229,11 @@ final class ManifestDecoder {
         line.addedTimes().isEmpty() || cluster.getCutOverFinal(),
         "added_times needs format_version=%d",
         ManifestLine.FINAL_FORMAT_VERSION);
-    checkLatestFormat(!line.formerColumnNames().isEmpty(), "former_column_names");
-    checkLatestFormat(line.loaderTxnId() != 0, "loader_txn_id");
+    checkFormat(
+        !line.formerColumnNames().isEmpty(),
+        "former_column_names",
+        ManifestLine.LEVEL_3_FORMAT_VERSION);
+    checkFormat(line.loaderTxnId() != 0, "loader_txn_id", ManifestLine.LEVEL_3_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);
@@ -232,7 +241,7 @@ final class ManifestDecoder {
 
   private void addPartition(PartitionLine line) {
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
-    checkLatestFormat(line.temporary(), "A temporary partition");
+    checkFormat(line.temporary(), "A temporary partition", ManifestLine.LEVEL_3_FORMAT_VERSION);
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
     TabletLayout layout =
@@ -299,18 +308,33 @@ final class ManifestDecoder {
     return VersionCounters.copyOf(Lists.transform(tablets, TabletEntry::visibleVersion));
   }
 
-  private void checkLatestFormat(boolean isUsed, String subject) {
+  private void checkFormat(boolean isUsed, String subject, int minVersion) {
     checkValid(
-        !isUsed || formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
-        "%s needs format_version=%d",
-        subject,
-        ManifestLine.LATEST_FORMAT_VERSION);
+        !isUsed || formatVersion >= minVersion, "%s needs format_version=%d", subject, minVersion);
+  }
+
+  private void addJob(JobLine line) {
+    checkFormat(/* isUsed= */ true, "A job", ManifestLine.LATEST_FORMAT_VERSION);
+    Job job = JobCodec.decodeJob(line, catalog);
+    checkValid(
+        job.getId() < cluster.getNextTxnId(),
+        "Job id=%d is not below next_txn_id=%d",
+        job.getId(),
+        cluster.getNextTxnId());
+    checkValid(
+        !jobs.containsKey(job.getId())
+            && jobs.values().stream().noneMatch(other -> Jobs.hasNameConflict(job, other)),
+        "Job id=%d or name='%s' is listed twice",
+        job.getId(),
+        job.getName());
+    jobs.put(job.getId(), job);
   }
 
   private void addTransaction(TransactionLine line) {
-    checkLatestFormat(
+    checkFormat(
         !(line.databaseName().isEmpty() && line.tableName().isEmpty()),
-        "A transaction's table_name");
+        "A transaction's table_name",
+        ManifestLine.LEVEL_3_FORMAT_VERSION);
     checkValid(
         checkId("txn_id", line.txnId()) < cluster.getNextTxnId(),
         "txn_id=%d is not below next_txn_id=%d",
@@ -319,15 +343,22 @@ final class ManifestDecoder {
     if (line.backupPartitionId() != 0) {
       addBackup(line);
     }
-    transactions.addTransaction(line, getReferenced(catalog.tables(), "table_id", line.tableId()));
+    checkFormat(
+        !line.otherTableIds().isEmpty(), "other_table_ids", ManifestLine.LATEST_FORMAT_VERSION);
+    Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
+    for (long otherId : line.otherTableIds()) {
+      checkValid(
+          getReferenced(catalog.tables(), "table_id", otherId).databaseId() == table.databaseId()
+              && line.precommitTimeoutMillis() <= 0,
+          "txn_id=%d may have other_table_ids only if it is committed, and only of one database",
+          line.txnId());
+    }
+    transactions.addTransaction(line, table);
   }
 
   /** An adoption finds the backup's replicas on the nodes, and adds its partition. */
   private void addBackup(TransactionLine line) {
-    checkValid(
-        formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
-        "backup_partition_id needs format_version=%d",
-        ManifestLine.LATEST_FORMAT_VERSION);
+    checkFormat(/* isUsed= */ true, "backup_partition_id", ManifestLine.LEVEL_3_FORMAT_VERSION);
     int index = PrecommitRedoLogs.findIndex(cluster, line.txnId());
     checkValid(index < 0, "txn_id=%d is listed twice", line.txnId());
     cluster =

@@ -21,6 +21,7 @@ import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -49,8 +50,8 @@ record ManifestEncoder(MetadataImage image) {
                 cluster.getClusterId(),
                 cluster.getNextId(),
                 cluster.getNextTxnId(),
-                isLatestFormat() ? image.epoch() : 0,
-                isLatestFormat() ? image.journalIndex() : 0)),
+                hasLevel3Fields() ? image.epoch() : 0,
+                hasLevel3Fields() ? image.journalIndex() : 0)),
         image.nodes().values().stream()
             .map(
                 node ->
@@ -67,18 +68,22 @@ record ManifestEncoder(MetadataImage image) {
             .filter(partition -> !PrecommitRedoLogs.isRedoLog(partition))
             .map(this::encodePartition),
         image.unfinishedTransactions().values().stream()
-            .filter(
-                transaction ->
-                    image.catalog().tables().containsKey(transaction.getStatus().getTableId()))
-            .map(this::encodeTransaction));
+            .filter(transaction -> !listUnpurgedTableIds(transaction.getStatus()).isEmpty())
+            .map(this::encodeTransaction),
+        image.jobs().values().stream()
+            .filter(_ -> getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION)
+            .map(JobCodec::encodeJob));
   }
 
   int getFormatVersion() {
     if (!image.supports(Feature.FINAL_CUT_OVER) || !image.isCutOverFinal()) {
       return ManifestLine.REVERSIBLE_FORMAT_VERSION;
     }
+    if (image.supports(Feature.MANIFEST_VERSION_4)) {
+      return ManifestLine.LATEST_FORMAT_VERSION;
+    }
     return image.supports(Feature.MANIFEST_VERSION_3)
-        ? ManifestLine.LATEST_FORMAT_VERSION
+        ? ManifestLine.LEVEL_3_FORMAT_VERSION
         : ManifestLine.FINAL_FORMAT_VERSION;
   }
 
@@ -104,7 +109,7 @@ record ManifestEncoder(MetadataImage image) {
     Map<String, List<String>> formerNames = new TreeMap<>();
     for (ColumnDefinition column : table.definition().getColumnsList()) {
       columnIds.put(column.getName(), column.getColumn().getColumnId());
-      if (column.getFormerNamesCount() > 0 && isLatestFormat()) {
+      if (column.getFormerNamesCount() > 0 && hasLevel3Fields()) {
         formerNames.put(column.getName(), column.getFormerNamesList());
       }
       if (Tables.hasAddedTime(column)) {
@@ -121,13 +126,13 @@ record ManifestEncoder(MetadataImage image) {
         table.definition().getNextColumnId(),
         addedTimes,
         formerNames,
-        isLatestFormat() ? table.events().getLoaderTxnId() : 0,
+        hasLevel3Fields() ? table.events().getLoaderTxnId() : 0,
         // As an ordinary table, it would pass for the result of its CREATE TABLE AS SELECT.
-        table.awaitsFirstLoad() && !isLatestFormat() ? 1 : getDropTimeMillis(table.id()));
+        table.awaitsFirstLoad() && !hasLevel3Fields() ? 1 : getDropTimeMillis(table.id()));
   }
 
-  private boolean isLatestFormat() {
-    return getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION;
+  private boolean hasLevel3Fields() {
+    return getFormatVersion() >= ManifestLine.LEVEL_3_FORMAT_VERSION;
   }
 
   private PartitionLine encodePartition(Partition partition) {
@@ -136,7 +141,7 @@ record ManifestEncoder(MetadataImage image) {
     Staging staging = partition.definition().getStaging();
     // The partitions of an INSERT OVERWRITE end with its statement.
     boolean isTemporary =
-        partition.definition().hasStaging() && staging.getArea().isEmpty() && isLatestFormat();
+        partition.definition().hasStaging() && staging.getArea().isEmpty() && hasLevel3Fields();
     return new PartitionLine(
         partition.id(),
         partition.tableId(),
@@ -172,9 +177,11 @@ record ManifestEncoder(MetadataImage image) {
 
   private TransactionLine encodeTransaction(UnfinishedTransaction transaction) {
     TransactionStatus status = transaction.getStatus();
+    List<Long> tableIds = listUnpurgedTableIds(status);
     return new TransactionLine(
         status.getTxnId(),
-        status.getTableId(),
+        tableIds.getFirst(),
+        tableIds.subList(1, tableIds.size()),
         status.getFirstLabel(),
         transaction.getPrecommitTimeoutMillis(),
         status.getPartitionsList().stream()
@@ -187,8 +194,14 @@ record ManifestEncoder(MetadataImage image) {
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
         PrecommitRedoLogs.findRedoLog(image, status.getTxnId()).map(Partition::id).orElse(0L),
         transaction.getPrecommitTxnIdsList(),
-        isLatestFormat() ? transaction.getDatabaseName() : "",
-        isLatestFormat() ? transaction.getTableName() : "");
+        hasLevel3Fields() ? transaction.getDatabaseName() : "",
+        hasLevel3Fields() ? transaction.getTableName() : "");
+  }
+
+  private List<Long> listUnpurgedTableIds(TransactionStatus status) {
+    return TransactionTables.listIds(status).stream()
+        .filter(image.catalog().tables()::containsKey)
+        .toList();
   }
 
   private long getDropTimeMillis(long objectId) {

@@ -20,6 +20,7 @@ import java.util.Map;
   @JsonSubTypes.Type(name = "table", value = ManifestLine.TableLine.class),
   @JsonSubTypes.Type(name = "partition", value = ManifestLine.PartitionLine.class),
   @JsonSubTypes.Type(name = "transaction", value = ManifestLine.TransactionLine.class),
+  @JsonSubTypes.Type(name = "job", value = ManifestLine.JobLine.class),
   @JsonSubTypes.Type(name = "label", value = ManifestLine.LabelLine.class),
   @JsonSubTypes.Type(name = "end", value = ManifestLine.EndLine.class)
 })
@@ -31,7 +32,10 @@ sealed interface ManifestLine {
   int FINAL_FORMAT_VERSION = 2;
 
   /** Adds temporary partitions, and what feature level 3 stores. */
-  int LATEST_FORMAT_VERSION = 3;
+  int LEVEL_3_FORMAT_VERSION = 3;
+
+  /** Adds jobs, and transactions of several tables. */
+  int LATEST_FORMAT_VERSION = 4;
 
   record HeaderLine(
       int formatVersion, long clusterId, long nextId, long nextTxnId, long epoch, long journalIndex)
@@ -95,6 +99,7 @@ sealed interface ManifestLine {
   record TransactionLine(
       long txnId,
       long tableId,
+      List<Long> otherTableIds,
       String label,
       long precommitTimeoutMillis,
       List<VersionEntry> partitions,
@@ -106,6 +111,22 @@ sealed interface ManifestLine {
       implements ManifestLine {}
 
   record VersionEntry(long id, long version, List<Integer> buckets) {}
+
+  record JobLine(
+      long id,
+      String kind,
+      String name,
+      long databaseId,
+      long tableId,
+      String state,
+      long step,
+      String definition,
+      String progress,
+      String message,
+      Map<String, Long> sourceOffsets,
+      long createTimeMillis,
+      long updateTimeMillis)
+      implements ManifestLine {}
 
   record LabelLine(
       long databaseId,

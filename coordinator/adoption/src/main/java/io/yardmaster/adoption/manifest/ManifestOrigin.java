@@ -17,6 +17,8 @@ public record ManifestOrigin(int formatVersion, long clusterId, long epoch, long
   public void checkFeatureLevel(MetadataImage image) {
     String operation = "A manifest of format_version=" + formatVersion;
     if (formatVersion == ManifestLine.LATEST_FORMAT_VERSION) {
+      image.requireFeature(Feature.MANIFEST_VERSION_4, operation);
+    } else if (formatVersion == ManifestLine.LEVEL_3_FORMAT_VERSION) {
       image.requireFeature(Feature.MANIFEST_VERSION_3, operation);
     } else if (formatVersion == ManifestLine.FINAL_FORMAT_VERSION) {
       image.requireFeature(Feature.FINAL_CUT_OVER, operation);

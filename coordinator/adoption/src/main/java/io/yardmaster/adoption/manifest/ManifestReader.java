@@ -23,8 +23,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads and validates a manifest in one pass: its image, and then its labels, which it streams. */
@@ -116,8 +118,13 @@ public final class ManifestReader implements Closeable {
 
   private List<ExportedLabel> decodeLabels() throws IOException {
     List<ExportedLabel> labels = new ArrayList<>();
+    Set<Long> unfinishedTxnIds = new HashSet<>(image.unfinishedTransactions().keySet());
+    image
+        .unfinishedTransactions()
+        .values()
+        .forEach(transaction -> unfinishedTxnIds.addAll(transaction.getPrecommitTxnIdsList()));
     while (labels.size() < LABELS_PER_BATCH && currentLine instanceof LabelLine line) {
-      labels.add(decodeLabel(line));
+      labels.add(decodeLabel(line, unfinishedTxnIds));
       readLine();
     }
     if (labels.isEmpty()) {
@@ -128,7 +135,7 @@ public final class ManifestReader implements Closeable {
     return labels;
   }
 
-  private ExportedLabel decodeLabel(LabelLine line) {
+  private ExportedLabel decodeLabel(LabelLine line, Set<Long> unfinishedTxnIds) {
     ManifestFormat.getReferenced(image.catalog().databases(), "database_id", line.databaseId());
     checkValid(
         !line.label().isEmpty() && line.label().length() <= MAX_LABEL_LENGTH,
@@ -144,7 +151,7 @@ public final class ManifestReader implements Closeable {
         .setTableId(line.tableId())
         .setTxnId(ManifestFormat.checkId("txn_id", line.txnId()))
         .setLabel(line.label())
-        .setCommitted(!image.unfinishedTransactions().containsKey(line.txnId()))
+        .setCommitted(!unfinishedTxnIds.contains(line.txnId()))
         .build();
   }
 

@@ -58,10 +58,12 @@ final class TransactionDecoder {
             .setState(isCommitted ? TransactionState.COMMITTED : TransactionState.PRECOMMITTED)
             .setDatabaseId(table.databaseId())
             .setTableId(table.id())
+            .addAllOtherTableIds(line.otherTableIds())
             .setFirstLabel(line.label());
     for (VersionEntry entry : line.partitions()) {
+      long tableId = getReferenced(partitions, "partition id", entry.id()).tableId();
       checkValid(
-          getReferenced(partitions, "partition id", entry.id()).tableId() == table.id(),
+          tableId == table.id() || line.otherTableIds().contains(tableId),
           "Partition id=%d is not in table_id=%d",
           entry.id(),
           table.id());
@@ -79,6 +81,7 @@ final class TransactionDecoder {
           PartitionWrite.newBuilder()
               .setPartitionId(entry.id())
               .addAllBuckets(entry.buckets())
+              .setTableId(line.otherTableIds().isEmpty() ? 0 : tableId)
               .build();
       checkValid(
           getPartition(entry).acceptsBuckets(write),

@@ -90,7 +90,7 @@ class ManifestReaderTest {
       quoteCharacter = '~',
       textBlock =
           """
-          "format_version":1   | "format_version":4     | line 1: Cannot read format_version=4
+          "format_version":1   | "format_version":5     | line 1: Cannot read format_version=5
           "cluster_id":4711,   | ~~                     | line 1: Invalid cluster_id=0
           "rack"               | "shelf"                | line 2: Unrecognized field "shelf"
           "type":"role"        | "type":"group"         | type id 'group'

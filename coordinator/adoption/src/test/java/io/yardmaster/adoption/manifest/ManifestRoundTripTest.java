@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.history.LabelRowState;
 import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -18,6 +19,7 @@ import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
@@ -53,6 +55,8 @@ class ManifestRoundTripTest {
           "ClusterState.label_checksum",
           "ClusterState.journaled_precommit_bytes",
           "ClusterState.skipped_ids",
+          "ClusterState.former_names",
+          "Job.runner",
           "ImageEntry.id_block",
           "StorageNode.registration_index",
           "PartitionEntry.layout_index",
@@ -95,6 +99,8 @@ class ManifestRoundTripTest {
           // No unfinished transaction has these.
           "TransactionStatus.abort_cause",
           "TransactionStatus.abort_reason",
+          "TransactionStatus.refused_labels",
+          "TransactionStatus.refused_job_id",
           "TransactionStatus.shared_txn_id",
           "TransactionStatus.replaced_table_ids",
           // Lost: statistics, the estimate of the nodes' heap, and a decision that an operator
@@ -114,7 +120,7 @@ class ManifestRoundTripTest {
   @Test
   void importRestoresTheLabelsAndEveryFieldThatIsNotOmitted() throws IOException {
     List<ExportedLabel> labels = new ArrayList<>();
-    for (long seed = 1; seed <= 10; seed++) {
+    for (long seed = 1; seed <= 25; seed++) {
       MetadataGenerator source = new MetadataGenerator(seed);
       source.createCluster();
       for (int step = 1; step <= 300; step++) {
@@ -215,17 +221,28 @@ class ManifestRoundTripTest {
         entry.clear()) {
       if (entry.hasTransaction()) {
         TransactionStatus status = entry.getTransaction().getStatus();
-        if (!image.catalog().tables().containsKey(status.getTableId())) {
+        List<Long> tableIds =
+            TransactionTables.listIds(status).stream()
+                .filter(image.catalog().tables()::containsKey)
+                .toList();
+        if (tableIds.isEmpty()) {
           continue;
         }
-        entry
-            .getTransactionBuilder()
-            .getStatusBuilder()
-            .clearPartitions()
-            .addAllPartitions(
-                Iterables.filter(
-                    status.getPartitionsList(),
-                    write -> image.partitions().containsKey(write.getPartitionId())));
+        TransactionStatus.Builder kept =
+            entry
+                .getTransactionBuilder()
+                .getStatusBuilder()
+                .setTableId(tableIds.getFirst())
+                .clearOtherTableIds()
+                .addAllOtherTableIds(Iterables.skip(tableIds, 1))
+                .clearPartitions()
+                .addAllPartitions(
+                    Iterables.filter(
+                        status.getPartitionsList(),
+                        write -> image.partitions().containsKey(write.getPartitionId())));
+        if (tableIds.size() == 1) {
+          kept.getPartitionsBuilderList().forEach(PartitionWrite.Builder::clearTableId);
+        }
       }
       if (entry.hasTable()) {
         // Absent and empty events mean the same.

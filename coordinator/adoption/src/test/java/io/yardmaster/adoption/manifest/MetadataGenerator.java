@@ -22,6 +22,7 @@ import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
 import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.JournaledRows;
@@ -172,7 +173,7 @@ final class MetadataGenerator {
       return;
     }
     Table table = chooseItem(tables);
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(27)) {
       case 0, 1, 2 -> createTable();
       case 3, 4, 5 -> alterTable(table);
       case 6 ->
@@ -221,6 +222,8 @@ final class MetadataGenerator {
       case 12 -> addTemporaryPartition(table);
       case 13 -> changeDatabase();
       case 14, 15, 16, 17 -> finishTransaction();
+      case 18 -> changeJob(table);
+      case 19, 20 -> commitLoadOfTwoTables(table, chooseItem(tables));
       default -> commitLoad(table);
     }
   }
@@ -352,6 +355,45 @@ final class MetadataGenerator {
       }
     }
     applyCommit(commit);
+  }
+
+  private void commitLoadOfTwoTables(Table table, Table otherTable) {
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setTxnId(nextTxnId++)
+            .setTableId(table.id())
+            .addOtherTableIds(otherTable.id());
+    commit.addLabelsBuilder().setLabel("label" + random.nextInt(200));
+    for (Table written : List.of(table, otherTable)) {
+      if (written.partitions().size() > 0) {
+        commit
+            .addPartitionsBuilder()
+            .setPartitionId(chooseItem(written.partitions().getEntries()).id())
+            .setRowCount(5);
+      }
+    }
+    applyCommit(commit);
+  }
+
+  private void changeJob(Table table) {
+    executeCommand(
+        command ->
+            command
+                .getCreateJobBuilder()
+                .setKind("test")
+                .setName(chooseName())
+                .setDatabaseId(table.databaseId())
+                .setTableId(random.nextBoolean() ? table.id() : 0)
+                .setRunner("master:1")
+                .setDefinition(ByteString.fromHex("00ff")));
+    JobUpdate.Builder update =
+        JobUpdate.newBuilder()
+            .setJobId(chooseItem(image.jobs().keySet()))
+            .setStateValue(random.nextInt(3))
+            .setProgress(ByteString.fromHex("80"))
+            .setMessage(chooseName());
+    update.addOffsetsBuilder().setSource(chooseName()).setOffset(random.nextInt(2));
+    executeCommand(command -> command.setUpdateJob(update));
   }
 
   private void applyCommit(Commit.Builder commit) {

@@ -36,10 +36,16 @@ public final class CommitDecision {
     return Optional.ofNullable(sharedResult);
   }
 
-  /** Returns the load's result, unless the transaction was aborted and its label is still free. */
+  /**
+   * Returns the load's result, unless the transaction was aborted for no cause that names this
+   * load.
+   */
   public Optional<CompletableFuture<LoadResult>> findResult(LoadLabel label) {
     if (sharedResult != null) {
       return Optional.of(sharedResult);
+    }
+    if (status.getRefusedLabelsList().contains(label.getLabel())) {
+      return Optional.of(CompletableFuture.failedFuture(createFailure()));
     }
     return Optional.ofNullable(takenLabels.get(label.getLabel()))
         .map(taken -> context.awaitLabelResult(taken, label));
@@ -49,7 +55,15 @@ public final class CommitDecision {
   public boolean isRetryable() {
     return switch (status.getAbortCause()) {
       case LABEL_TAKEN, NO_REPLICA_MAJORITY, ID_BLOCK_CLOSED, JOURNALED_ROWS_LIMIT -> true;
-      case NOT_ABORTED, REQUESTED, TARGET_DROPPED, READ_CONFLICT, UNRECOGNIZED -> false;
+      case NOT_ABORTED,
+          REQUESTED,
+          TARGET_DROPPED,
+          READ_CONFLICT,
+          TABLE_NAME_CHANGED,
+          PREDECESSOR_NOT_COMMITTED,
+          JOB_CHANGED,
+          UNRECOGNIZED ->
+          false;
     };
   }
 

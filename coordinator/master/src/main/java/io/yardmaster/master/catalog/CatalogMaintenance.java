@@ -9,6 +9,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -153,7 +154,8 @@ public final class CatalogMaintenance {
                     .getState()
                 == TransactionState.ABORTED)
         && image.unfinishedTransactions().values().stream()
-            .noneMatch(transaction -> transaction.getStatus().getTableId() == table.id());
+            .noneMatch(
+                transaction -> TransactionTables.includes(transaction.getStatus(), table.id()));
   }
 
   private Duration measureAge(long partitionId) {

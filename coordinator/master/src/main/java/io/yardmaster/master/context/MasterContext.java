@@ -46,6 +46,7 @@ public final class MasterContext {
   private final Runnable restartHandler;
   private final JournalWriter journalWriter;
   private final PendingCommandQueue pendingCommands;
+  private final CommitGate commitGate = new CommitGate(this);
   private final Map<String, Alert> alerts = new TreeMap<>();
   private final Map<Long, EventLoop.Cancellable> timersById = new HashMap<>();
   private long nextTimerId;
@@ -66,6 +67,10 @@ public final class MasterContext {
 
   public MasterEnvironment getEnvironment() {
     return environment;
+  }
+
+  public CommitGate getCommitGate() {
+    return commitGate;
   }
 
   public <T> T getSetting(Setting<T> setting) {

@@ -17,8 +17,7 @@ record RepairContext(
     DiscardedRowsDetector discardedRows,
     OutdatedReplicaTracker outdatedReplicas,
     RepairFailures failures,
-    ReplicaChangeGate changeGate,
-    CommitPauses commitPauses,
+    ObservationHolds observationHolds,
     RowsetRestager restager,
     PinRegistry pins,
     PromotionDelays promotionDelays) {}

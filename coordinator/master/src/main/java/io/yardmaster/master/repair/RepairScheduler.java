@@ -91,8 +91,7 @@ public final class RepairScheduler {
             new DiscardedRowsDetector(masterContext),
             new OutdatedReplicaTracker(masterContext),
             new RepairFailures(masterContext),
-            new ReplicaChangeGate(masterContext),
-            new CommitPauses(masterContext),
+            new ObservationHolds(masterContext),
             new RowsetRestager(masterContext, nodes, nodeCommands),
             new PinRegistry(masterContext),
             new PromotionDelays(masterContext));
@@ -175,16 +174,6 @@ public final class RepairScheduler {
    */
   public void pinReplicas(ReplicaPins request, Runnable callback) {
     context.pins().addPins(request, callback);
-  }
-
-  /** Runs {@code commit} at once, unless a repair has paused the commits of the table. */
-  public void runCommit(long tableId, Runnable commit) {
-    context.commitPauses().runCommit(tableId, commit);
-  }
-
-  /** Runs {@code publication} as soon as no repair has a replica change of the table in flight. */
-  public void runAfterReplicaChanges(long tableId, Runnable publication) {
-    context.changeGate().runAfterChanges(tableId, publication);
   }
 
   public RepairStatus getStatus() {

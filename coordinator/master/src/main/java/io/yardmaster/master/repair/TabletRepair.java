@@ -2,6 +2,7 @@ package io.yardmaster.master.repair;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.member.NodeCommands;
@@ -23,6 +24,8 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.JournalReplay;
@@ -543,21 +546,19 @@ final class TabletRepair implements RepairPlanner.NodeView {
       return;
     }
     Runnable onDecided = context.pins().addPendingChange();
-    context
-        .changeGate()
-        .proposeChange(
-            planner.partition().tableId(),
-            change.build(),
-            outcome -> {
-              onDecided.run();
-              if (MasterContext.isAccepted(outcome)) {
-                releasePause();
-                onAccepted.run();
-                observeReplicas();
-              } else {
-                continueAfterRefusal(planner, change);
-              }
-            });
+    journalChange(
+        planner.partition().tableId(),
+        change.build(),
+        outcome -> {
+          onDecided.run();
+          if (MasterContext.isAccepted(outcome)) {
+            releasePause();
+            onAccepted.run();
+            observeReplicas();
+          } else {
+            continueAfterRefusal(planner, change);
+          }
+        });
   }
 
   /** Most refusals only mean that a load has overtaken the observation. */
@@ -601,12 +602,27 @@ final class TabletRepair implements RepairPlanner.NodeView {
         && JournalReplay.isAcceptable(masterContext.getTransactionStore(), current.build());
   }
 
+  private void journalChange(long tableId, ReplicaChange change, Consumer<Outcome> callback) {
+    masterContext
+        .getCommitGate()
+        .acquireHold(
+            new CommitGate.HoldRequest(
+                CommitGate.Reason.REPLICA_CHANGE, Set.of(tableId), /* lease= */ null),
+            hold ->
+                masterContext.propose(
+                    JournalRecord.newBuilder().setReplicaChange(change),
+                    outcome -> {
+                      hold.release();
+                      callback.accept(outcome);
+                    }));
+  }
+
   private void pauseCommits(long tableId) {
     hasRequestedPause = true;
     awaitsPause = true;
     context
-        .commitPauses()
-        .requestPause(
+        .observationHolds()
+        .requestHold(
             tableId,
             release -> {
               awaitsPause = false;

@@ -2,6 +2,7 @@ package io.yardmaster.master.transaction;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -11,7 +12,6 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
-import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -19,6 +19,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.PartitionVersion;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,21 +35,35 @@ public final class CatalogConflicts {
   private CatalogConflicts() {}
 
   /** Returns whether {@code command} has conflicts with commits that replay does not decide. */
-  static boolean needsBarrier(Command command, MetadataImage image) {
-    boolean isDropUnchecked = !image.supports(Feature.DROP_REFUSES_PRECOMMIT);
+  static boolean conflictsWithCommits(Command command) {
     return switch (command.getKindCase()) {
       case SWAP_TABLES, RENAME_TABLE, RENAME_DATABASE, RECOVER -> true;
-      case DROP_DATABASE -> isDropUnchecked || command.getDropDatabase().getForce();
+      case DROP_DATABASE -> command.getDropDatabase().getForce();
       case DROP_TABLE ->
-          isDropUnchecked
-              || command.getDropTable().getForce()
-              || command.getDropTable().getForceIfUnused();
-      case DROP_PARTITIONS -> isDropUnchecked || command.getDropPartitions().getForce();
+          command.getDropTable().getForce() || command.getDropTable().getForceIfUnused();
+      case DROP_PARTITIONS -> command.getDropPartitions().getForce();
       case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
       case TRUNCATE -> command.getTruncate().getForce();
       case REPLACE_PARTITIONS -> command.getReplacesAllRows();
       default -> command.getStepsCount() > 0;
     };
+  }
+
+  /**
+   * Returns what must not be in flight beside {@code command}. While the master checks the names of
+   * commits, a rename of one table can decide the outcome of a commit into any other.
+   */
+  static Set<Long> getHoldScope(Command command, MetadataImage image) {
+    Set<Long> scope = new HashSet<>(Set.of(CommitGate.ALL_COMMANDS));
+    for (Command step : command.getStepsCount() == 0 ? List.of(command) : command.getStepsList()) {
+      step.getResolvedTablesList().forEach(table -> scope.add(table.getTableId()));
+      if (step.getResolvedTablesCount() == 0
+          || step.getJobUpdatesCount() > 0
+          || !image.supports(Feature.COMMIT_PRECONDITIONS)) {
+        scope.add(CommitGate.ALL_TABLES);
+      }
+    }
+    return scope;
   }
 
   /** Throws if the overwrite of a whole table would keep the rows of a younger partition. */
@@ -89,54 +104,23 @@ public final class CatalogConflicts {
   }
 
   /**
-   * Returns a reason if a name that {@code commit} resolved now refers to another table. If the
-   * name is free, it fails if the table was swapped, or has lost a later name. A pre-commit then
-   * fails in any case, since a CREATE TABLE may be in flight.
-   */
-  static Optional<String> findRejectionReason(
-      Commit commit, MetadataImage image, FormerNames formerNames) {
-    Catalog catalog = image.catalog();
-    if (catalog.findTable(commit.getTableId()).isEmpty()) {
-      return Optional.empty(); // Replay reports the drop.
-    }
-    Table target = catalog.getTable(commit.getTableId());
-    long replaceIndex = target.events().getReplaceIndex();
-    return commit.getLabelsList().stream()
-        .filter(label -> !label.getTableName().isEmpty())
-        .filter(
-            label ->
-                catalog
-                    .findTable(label.getDatabaseName(), label.getTableName())
-                    .map(table -> table.id() != commit.getTableId())
-                    .orElseGet(
-                        () ->
-                            commit.getPrecommitTimeoutMillis() > 0
-                                || label.getTableReplaceIndex() != replaceIndex
-                                || formerNames.mayHaveLostName(
-                                    target, label.getResolutionIndex(), catalog)))
-        .findFirst()
-        .map(
-            label ->
-                "table '%s.%s' was replaced or renamed during the load"
-                    .formatted(label.getDatabaseName(), label.getTableName()));
-  }
-
-  /**
    * Returns the initial versions of the partitions that the writer of {@code commit} did not know,
    * if it asks for that check. As read versions, they make replay refuse it after a load into one.
    */
   static List<PartitionVersion> listUnknownPartitions(Commit commit, MetadataImage image) {
     Set<Long> knownIds = Set.copyOf(commit.getMasterChecks().getKnownPartitionIdsList());
-    return image.catalog().findTable(commit.getTableId()).filter(_ -> !knownIds.isEmpty()).stream()
-        .flatMap(table -> table.partitions().getEntries().stream())
-        .filter(entry -> !knownIds.contains(entry.id()))
-        .map(
-            entry ->
-                PartitionVersion.newBuilder()
-                    .setPartitionId(entry.id())
-                    .setVersion(Partition.INITIAL_VERSION)
-                    .build())
-        .toList();
+    return knownIds.isEmpty()
+        ? List.of()
+        : image.catalog().findTable(commit.getTableId()).stream()
+            .flatMap(table -> table.partitions().getEntries().stream())
+            .filter(entry -> !knownIds.contains(entry.id()))
+            .map(
+                entry ->
+                    PartitionVersion.newBuilder()
+                        .setPartitionId(entry.id())
+                        .setVersion(Partition.INITIAL_VERSION)
+                        .build())
+            .toList();
   }
 
   /** Decides {@code DropTable.force_if_unused}. No commit may be in flight. */
@@ -152,24 +136,6 @@ public final class CatalogConflicts {
     return command.toBuilder()
         .setDropTable(drop.toBuilder().clearForceIfUnused().setForce(isUnused))
         .build();
-  }
-
-  /** Returns {@code commit} without the names that replay does not store. */
-  static Commit removeUnusedNames(Commit commit, MetadataImage image) {
-    if (commit.getPrecommitTimeoutMillis() > 0 && image.supports(Feature.PRECOMMIT_TABLE_NAMES)) {
-      return commit;
-    }
-    Commit.Builder result = commit.toBuilder().clearLabels();
-    for (LoadLabel label : commit.getLabelsList()) {
-      result.addLabels(
-          label.toBuilder()
-              .clearDatabaseName()
-              .clearTableName()
-              .clearTableReplaceIndex()
-              .clearResolutionIndex()
-              .clearResolutionFeatureLevel());
-    }
-    return result.build();
   }
 
   /** Throws if the command that results in {@code after} takes a pre-commit's name or rows. */

@@ -26,7 +26,8 @@ record CommitRejection(AbortCause cause, String reason, List<LabelStatus> takenL
 
   /**
    * Refuses the loads that another transaction has committed, as after a forward without a reply.
-   * Replay detects them only until their labels are released.
+   * Below {@link Feature#COMMIT_PRECONDITIONS}, replay detects a repeated attempt only until its
+   * label is released.
    */
   static Optional<CommitRejection> findRepeatedAttempts(
       Commit commit, TransactionStore transactionStore) {

@@ -4,13 +4,16 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Columns;
-import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.JournaledPrecommits;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadKeys;
 import io.yardmaster.metadata.proto.LoadKeys.EnlargedRow;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.KeyModel;
 import java.util.Collection;
 import java.util.Collections;
@@ -35,9 +38,13 @@ final class KeyConflicts {
     this.masterContext = masterContext;
     deletionsAndUpdates = new RecentCommits(masterContext);
     enlargements = new RecentCommits(masterContext);
+    masterContext.getImage().unfinishedTransactions().values().stream()
+        .map(UnfinishedTransaction::getStatus)
+        .filter(status -> status.getState() == TransactionState.PRECOMMITTED)
+        .forEach(this::inheritPrecommit);
   }
 
-  void inheritPrecommit(TransactionStatus precommit) {
+  private void inheritPrecommit(TransactionStatus precommit) {
     addCommit(
         Commit.newBuilder()
             .setTxnId(precommit.getTxnId())
@@ -47,7 +54,7 @@ final class KeyConflicts {
   }
 
   void addCommit(Commit commit) {
-    if (commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0)) {
+    if (JournaledPrecommits.isSecondPhase(commit)) {
       return; // The pre-commits stand for their second phase.
     }
     if (deletesKeys(commit) || getKeysReadIndex(commit) > 0) {
@@ -69,8 +76,7 @@ final class KeyConflicts {
   boolean hasDisjointKeys(Commit commit) {
     boolean deletesKeys = deletesKeys(commit);
     long readIndex = getKeysReadIndex(commit);
-    if ((!deletesKeys && readIndex == 0)
-        || !masterContext.getImage().supports(Feature.DISJOINT_KEYS)) {
+    if (!deletesKeys && readIndex == 0) {
       return false;
     }
     if (deletesKeys
@@ -91,6 +97,9 @@ final class KeyConflicts {
    * large.
    */
   Optional<String> findRowSizeConflict(Commit commit) {
+    if (JournaledPrecommits.isSecondPhase(commit)) {
+      return Optional.empty(); // It was checked at its pre-commits.
+    }
     return commit.getLabelsList().stream()
         .filter(
             label -> label.getKeys().getEnlargedRowsCount() > 0 && mayExceedRowSize(commit, label))
@@ -118,12 +127,9 @@ final class KeyConflicts {
         .flatMap(other -> other.getKeys().getEnlargedRowsList().stream())
         .forEach(row -> otherRowsByKeyHash.put(row.getKeyHash(), row));
     boolean hasFullRows =
-        masterContext
-            .getImage()
-            .catalog()
-            .findTable(commit.getTableId())
-            .filter(table -> table.definition().getKeyModel() == KeyModel.UNIQUE)
-            .isPresent();
+        TransactionTables.listIds(commit).stream()
+            .flatMap(tableId -> masterContext.getImage().catalog().findTable(tableId).stream())
+            .anyMatch(table -> table.definition().getKeyModel() == KeyModel.UNIQUE);
     return label.getKeys().getEnlargedRowsList().stream()
         .anyMatch(
             row ->
@@ -204,8 +210,12 @@ final class KeyConflicts {
     return commit.getPartitionsList().stream().anyMatch(PartitionWrite::getDeletesKeys);
   }
 
-  /** All partitions of a commit have the same one. */
+  /** Returns the earliest one of its partitions, or 0 if no write needs keys. */
   private static long getKeysReadIndex(Commit commit) {
-    return commit.getPartitionsCount() == 0 ? 0 : commit.getPartitions(0).getKeysReadIndex();
+    return commit.getPartitionsList().stream()
+        .mapToLong(PartitionWrite::getKeysReadIndex)
+        .filter(index -> index > 0)
+        .min()
+        .orElse(0);
   }
 }

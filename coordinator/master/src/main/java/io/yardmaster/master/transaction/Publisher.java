@@ -10,6 +10,7 @@ import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.transaction.Publication.Phase;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
@@ -183,13 +184,15 @@ public final class Publisher {
 
   private void proposeIfReady(Publication publication) {
     if (isReady(publication)) {
-      repairs.runAfterReplicaChanges(
-          publication.transaction.getTableId(), () -> proposeReadyPublications(publication));
+      masterContext
+          .getCommitGate()
+          .submitVisible(publication.transaction, () -> proposeReadyPublications(publication));
     }
   }
 
   /** Proposes {@code first} and the successors that waited only for it, in version order. */
   private void proposeReadyPublications(Publication first) {
+    List<Long> tableIds = TransactionTables.listIds(first.transaction);
     Queue<Publication> candidates = new ArrayDeque<>(List.of(first));
     while (!candidates.isEmpty()) {
       Publication publication = candidates.remove();
@@ -202,7 +205,14 @@ public final class Publisher {
         masterContext.propose(
             JournalRecord.newBuilder().setVisible(record),
             outcome -> finishPublication(publication, outcome));
-        findNeighbors(publication, 1).forEach(candidates::add);
+        for (Publication successor : findNeighbors(publication, 1).toList()) {
+          if (tableIds.containsAll(TransactionTables.listIds(successor.transaction))) {
+            candidates.add(successor);
+          } else {
+            masterContext.execute(
+                () -> proposeIfReady(successor)); // Its other tables may have a hold.
+          }
+        }
       }
     }
   }

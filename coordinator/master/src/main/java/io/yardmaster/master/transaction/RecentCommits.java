@@ -75,8 +75,7 @@ final class RecentCommits {
                 .map(FinishedCommit::commit))
         .filter(
             other ->
-                other.getTableId() == commit.getTableId()
-                    && other.getPartitionsList().stream()
-                        .anyMatch(write -> partitionIds.contains(write.getPartitionId())));
+                other.getPartitionsList().stream()
+                    .anyMatch(write -> partitionIds.contains(write.getPartitionId())));
   }
 }

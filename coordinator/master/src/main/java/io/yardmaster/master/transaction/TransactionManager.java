@@ -1,9 +1,9 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.cluster.proto.LoadFenceLease;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
@@ -17,14 +17,12 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,39 +35,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Journals commits and aborts, and acts on the outcome that replay decided. */
 public final class TransactionManager {
-  private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(2);
 
   private final MasterContext masterContext;
   private final Publisher publisher;
   private final TransactionMonitor monitor;
-  private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
-  private final LoadFences fences;
-  private final FormerNames formerNames;
-  private final CommitBarrier barrier;
-  private final PrecommitLimit precommitLimit;
-  private final LegacyConflictChecker unjournaledConflicts;
+  private final CommitGate gate;
+  private final CommitAdmission admission;
   private final Set<Long> proposedTxnIds = new HashSet<>();
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
-  private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
-
-  /**
-   * The commits and later holds of one table that wait for a read-modify-write commit.
-   *
-   * @param holderAttemptId the load that ends the hold, or 0 for any commit with read versions
-   */
-  private record CommitHold(
-      long holderAttemptId,
-      List<Runnable> heldCommits,
-      List<Runnable> laterHolds,
-      EventLoop.Cancellable timer) {
-    boolean admitsCommit(Commit commit) {
-      return holderAttemptId == 0
-          ? commit.getReadVersionsCount() > 0
-          : commit.getLabelsList().stream()
-              .anyMatch(label -> label.getAttemptId() == holderAttemptId);
-    }
-  }
 
   public TransactionManager(
       MasterContext masterContext,
@@ -80,13 +54,9 @@ public final class TransactionManager {
     this.masterContext = masterContext;
     this.publisher = publisher;
     this.monitor = monitor;
-    this.repairs = repairs;
     this.nodeCommands = nodeCommands;
-    fences = new LoadFences(masterContext);
-    formerNames = new FormerNames(masterContext);
-    barrier = new CommitBarrier(masterContext);
-    precommitLimit = new PrecommitLimit(masterContext);
-    unjournaledConflicts = new LegacyConflictChecker(masterContext);
+    gate = masterContext.getCommitGate();
+    admission = new CommitAdmission(masterContext, repairs);
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
@@ -104,22 +74,28 @@ public final class TransactionManager {
    * run its argument when the command is replayed.
    */
   public void orderCommand(Command command, Consumer<Runnable> execution) {
-    if (!CatalogConflicts.needsBarrier(command, masterContext.getImage())) {
-      // In flight, it would be missing from the image against which an exclusive command is
+    if (!CatalogConflicts.conflictsWithCommits(command)) {
+      // In flight, it would be missing from the image against which a conflicting command is
       // checked.
-      barrier.runShared(() -> execution.accept(() -> {}));
+      gate.submitCommand(() -> execution.accept(() -> {}));
       return;
     }
-    barrier.runExclusive(
-        release -> {
-          Catalog before = masterContext.getImage().catalog();
-          execution.accept(
-              () -> {
-                formerNames.recordCommand(command, before);
-                abortIncompletePrecommits();
-                release.run();
-              });
-        });
+    gate.acquireHold(
+        new CommitGate.HoldRequest(
+            CommitGate.Reason.CATALOG_CHANGE,
+            CatalogConflicts.getHoldScope(command, masterContext.getImage()),
+            /* lease= */ null),
+        hold ->
+            gate.awaitPassedRecords(
+                () -> {
+                  Catalog before = masterContext.getImage().catalog();
+                  execution.accept(
+                      () -> {
+                        admission.recordFormerNames(command, before);
+                        abortIncompletePrecommits();
+                        hold.release();
+                      });
+                }));
   }
 
   private void abortIncompletePrecommits() {
@@ -128,13 +104,7 @@ public final class TransactionManager {
   }
 
   public void commit(Commit commit, Consumer<Outcome> callback) {
-    CommitHold hold = holdsByTable.get(commit.getTableId());
-    if (hold != null && !hold.admitsCommit(commit)) {
-      hold.heldCommits().add(() -> proposeCommit(commit, callback));
-      return;
-    }
-    proposeCommit(commit, callback);
-    releaseCommits(commit.getTableId());
+    gate.submitCommit(commit, () -> proposeCommitOrAbort(commit, callback));
   }
 
   /**
@@ -154,11 +124,7 @@ public final class TransactionManager {
                 record,
                 unreachable
                     .map(rows -> "no reachable replica holds " + rows)
-                    .or(() -> describeDivergence(transaction.getStatus().getPartitionsList()))
-                    .or(
-                        () ->
-                            findReplayDefect(
-                                JournalRecord.newBuilder().setCommitPrecommitted(record).build())),
+                    .or(() -> admission.findSecondPhaseRefusal(transaction, record)),
                 callback));
   }
 
@@ -213,85 +179,18 @@ public final class TransactionManager {
     }
   }
 
-  /**
-   * Holds the table's other commits back, so that a read-modify-write that keeps losing to them can
-   * succeed (S4). Calls back once the earlier commits into {@code partitionIds} are visible, or,
-   * without any, those into the table.
-   */
-  public void holdCommits(
-      long tableId, long holderAttemptId, Set<Long> partitionIds, Runnable callback) {
-    CommitHold hold =
-        holdsByTable.computeIfAbsent(
-            tableId,
-            _ ->
-                new CommitHold(
-                    holderAttemptId,
-                    new ArrayList<>(),
-                    new ArrayList<>(),
-                    masterContext.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
-    if (hold.holderAttemptId() != holderAttemptId) {
-      hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, partitionIds, callback));
-      return;
-    }
-    barrier.awaitEarlierCommits(() -> awaitTableVisible(tableId, partitionIds, callback));
-  }
-
-  /** Rejects loads into the lease's partitions. Calls back once earlier ones are journaled. */
-  public void fenceLoads(LoadFenceLease lease, Runnable callback) {
-    fences.grantLease(lease);
-    barrier.awaitEarlierCommits(callback);
-  }
-
-  private void awaitTableVisible(long tableId, Set<Long> partitionIds, Runnable callback) {
-    masterContext.getImage().unfinishedTransactions().values().stream()
-        .map(UnfinishedTransaction::getStatus)
-        .filter(
-            status ->
-                holdsByTable.containsKey(tableId)
-                    && status.getTableId() == tableId
-                    && status.getState() == TransactionState.COMMITTED)
-        .filter(
-            status ->
-                partitionIds.isEmpty()
-                    || status.getPartitionsList().stream()
-                        .anyMatch(write -> partitionIds.contains(write.getPartitionId())))
-        .findFirst()
-        .ifPresentOrElse(
-            status ->
-                awaitVisible(
-                    status.getTxnId(),
-                    MAX_HOLD_DURATION,
-                    _ -> awaitTableVisible(tableId, partitionIds, callback)),
-            callback);
-  }
-
-  private void releaseCommits(long tableId) {
-    CommitHold hold = holdsByTable.remove(tableId);
-    if (hold != null) {
-      hold.timer().cancel();
-      hold.heldCommits().forEach(Runnable::run);
-      hold.laterHolds().forEach(Runnable::run);
-    }
-  }
-
-  private void proposeCommit(Commit commit, Consumer<Outcome> callback) {
-    barrier.runShared(() -> proposeCommitOrAbort(commit, callback));
-  }
-
   private void proposeCommitOrAbort(Commit commit, Consumer<Outcome> callback) {
     MetadataImage image = masterContext.getImage();
     long txnId = commit.getTxnId();
     JournalRecord.Builder record =
-        JournalRecord.newBuilder()
-            .setCommit(
-                createJournaledCommit(unjournaledConflicts.replaceKeysWithResult(commit), image));
+        JournalRecord.newBuilder().setCommit(admission.toJournaledCommit(commit));
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
     if (proposedTxnIds.contains(txnId) || image.unfinishedTransactions().containsKey(txnId)) {
       // Replay repeats its decision. An abort would undo a pre-commit that it has accepted.
       propose(record, nodeIds, callback);
       return;
     }
-    Optional<CommitRejection> rejection = findRejection(commit, record.build());
+    Optional<CommitRejection> rejection = admission.tryAdmitCommit(commit, record.build());
     if (rejection.isPresent()) {
       abort(
           Abort.newBuilder()
@@ -303,7 +202,7 @@ public final class TransactionManager {
       return;
     }
     proposedTxnIds.add(txnId);
-    unjournaledConflicts.addCommit(commit);
+
     propose(
         record,
         nodeIds,
@@ -316,43 +215,6 @@ public final class TransactionManager {
         });
   }
 
-  private static Commit createJournaledCommit(Commit commit, MetadataImage image) {
-    Commit result = CatalogConflicts.removeUnusedNames(commit, image);
-    return !result.hasMasterChecks()
-        ? result
-        : LegacyConflictChecker.applyDescribedWrites(result, image).toBuilder()
-            .addAllReadVersions(CatalogConflicts.listUnknownPartitions(commit, image))
-            .clearMasterChecks()
-            .build();
-  }
-
-  /** The last check reserves rowsets. */
-  private Optional<CommitRejection> findRejection(Commit commit, JournalRecord record) {
-    return CommitRejection.findRepeatedAttempts(commit, masterContext.getTransactionStore())
-        .or(() -> unjournaledConflicts.findConflict(commit).map(CommitRejection::ofConflict))
-        .or(
-            () ->
-                describeDivergence(commit.getPartitionsList())
-                    .or(
-                        () ->
-                            CatalogConflicts.findRejectionReason(
-                                commit, masterContext.getImage(), formerNames))
-                    .or(() -> fences.findRejectionReason(commit))
-                    .or(() -> findReplayDefect(record))
-                    .or(() -> precommitLimit.tryReserveRowsets(commit))
-                    .map(CommitRejection::ofReason));
-  }
-
-  /** Returns a reason if the replay of {@code record} would stop every member. */
-  private Optional<String> findReplayDefect(JournalRecord record) {
-    try {
-      var _ = masterContext.previewRecord(record);
-      return Optional.empty();
-    } catch (YardmasterException e) {
-      return Optional.of("its record cannot be replayed: " + e.getMessage());
-    }
-  }
-
   /** Ignores {@code refusalReason} if another request has decided the transaction meanwhile. */
   private void proposeSecondPhase(
       CommitPrecommitted record, Optional<String> refusalReason, Consumer<Outcome> callback) {
@@ -362,13 +224,10 @@ public final class TransactionManager {
           () ->
               propose(
                   JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback);
-      CommitHold hold =
-          transaction == null ? null : holdsByTable.get(transaction.getStatus().getTableId());
-      if (hold == null) {
-        barrier.runShared(proposal);
-      } else {
-        hold.heldCommits().add(() -> barrier.runShared(proposal));
-      }
+      // A transaction that is no longer pre-committed only has its outcome repeated.
+      gate.submitSecondPhase(
+          transaction == null ? CommitGate.ALL_TABLES : transaction.getStatus().getTableId(),
+          proposal);
       return;
     }
     Outcome rejection =
@@ -389,16 +248,6 @@ public final class TransactionManager {
             && transaction.getStatus().getState() == TransactionState.PRECOMMITTED
         ? transaction
         : null;
-  }
-
-  private Optional<String> describeDivergence(List<PartitionWrite> writes) {
-    return writes.stream()
-        .map(PartitionWrite::getPartitionId)
-        .filter(repairs::isDiverged)
-        .findFirst()
-        .map(
-            "a replica of partitionId=%d has a version that the journal never committed"
-                ::formatted);
   }
 
   private void propose(
@@ -426,11 +275,12 @@ public final class TransactionManager {
 
   /** Idempotent. Reads the image, because a later record of the same entry may have applied. */
   private void advanceTransaction(long txnId) {
+    admission.updateTransaction(txnId);
     UnfinishedTransaction transaction =
         masterContext.getImage().unfinishedTransactions().get(txnId);
     if (transaction != null
         && transaction.getStatus().getState() == TransactionState.PRECOMMITTED) {
-      precommitLimit.countRowsets(transaction);
+
       // The timeout restarts with each master, so that no skewed clock can shorten it.
       Abort expiry = Abort.newBuilder().setTxnId(txnId).setReason("timeout by txn manager").build();
       precommitTimers.computeIfAbsent(
@@ -441,8 +291,7 @@ public final class TransactionManager {
                   () -> abort(expiry, _ -> {})));
       return;
     }
-    precommitLimit.releaseRowsets(txnId);
-    unjournaledConflicts.finishTransaction(txnId, /* isCommitted= */ transaction != null);
+
     EventLoop.Cancellable timer = precommitTimers.remove(txnId);
     if (timer != null) {
       timer.cancel();

@@ -2,6 +2,7 @@ package io.yardmaster.metadata.history;
 
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -70,7 +71,7 @@ final class LabelExporter {
                 switch (locator.getPresence(load, table)) {
                   case PRESENT -> false;
                   // After several swaps, the loaded table no longer answers for the load.
-                  case OTHER_TABLE -> table.id() == load.getTableId();
+                  case OTHER_TABLE -> TransactionTables.includes(load, table.id());
                   case POSSIBLY_REMOVED, PARTLY_REMOVED, REMOVED -> true;
                 });
   }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TableLineage;
@@ -59,25 +60,33 @@ public final class LabelLineageResolver {
   /** Returns {@code transaction} without the partitions that only its other loads wrote. */
   public static TransactionStatus restrictToLabel(
       TransactionStatus transaction, LabelStatus label) {
-    if (label.getPartitionIdsCount() == 0 || label.getTxnId() != transaction.getTxnId()) {
-      return transaction;
-    }
-    return transaction.toBuilder()
-        .clearPartitions()
-        .addAllPartitions(
-            Iterables.filter(
-                transaction.getPartitionsList(),
-                write ->
-                    Collections.binarySearch(label.getPartitionIdsList(), write.getPartitionId())
-                        >= 0))
-        .build();
+    return label.getTxnId() == transaction.getTxnId()
+        ? restrictToPartitions(transaction, label.getPartitionIdsList())
+        : transaction;
   }
 
-  /** Returns whether the table that answers for {@code load} is gone, or has lost all its rows. */
+  /** {@code partitionIds} is ascending, or empty for all. */
+  static TransactionStatus restrictToPartitions(
+      TransactionStatus transaction, List<Long> partitionIds) {
+    return partitionIds.isEmpty()
+        ? transaction
+        : TransactionTables.restrictToWrites(
+            transaction,
+            transaction.getPartitionsList().stream()
+                .filter(
+                    write -> Collections.binarySearch(partitionIds, write.getPartitionId()) >= 0)
+                .toList());
+  }
+
+  /** Returns whether each table that answers for {@code load} is gone, or has lost all its rows. */
   public boolean isRemoved(TransactionStatus load) {
+    return TransactionTables.splitByTable(load).stream().allMatch(this::isRemovedFromTable);
+  }
+
+  private boolean isRemovedFromTable(TransactionStatus load) {
     return load.getTableId() != TransactionStore.UNKNOWN_TABLE_ID
         && findTable(load.getTableId(), load.getJournalIndex())
-            .or(() -> findReplacedTable(load.getReplacedTableIdsList()))
+            .or(() -> findFirstTable(load.getReplacedTableIdsList(), /* loadIndex= */ 0))
             .map(table -> getPresence(load, table) == LabelRowState.REMOVED)
             .orElse(true);
   }
@@ -85,11 +94,17 @@ public final class LabelLineageResolver {
   /** A manifest has no lineages, so it assigns each label to the table that answers for it. */
   long getExportedTableId(LabelStatus label) {
     long tableId = label.getTableId();
-    if (label.getState() != TransactionState.VISIBLE && catalog.tables().containsKey(tableId)) {
-      return tableId;
+    if (label.getState() != TransactionState.VISIBLE) {
+      for (long writtenId :
+          TransactionTables.listIds(
+              restrictToLabel(transactionStore.getTransaction(label.getTxnId()), label))) {
+        if (catalog.tables().containsKey(writtenId)) {
+          return writtenId;
+        }
+      }
     }
     return findTable(tableId, getLoadIndex(label))
-        .or(() -> findReplacedTable(label.getReplacedTableIdsList()))
+        .or(() -> findFirstTable(label.getOtherTableIdsList(), getLoadIndex(label)))
         .map(Table::id)
         .orElseGet(
             () ->
@@ -107,7 +122,7 @@ public final class LabelLineageResolver {
     Set<Long> tableIds = new LinkedHashSet<>();
     long loadIndex = getLoadIndex(label);
     for (long loadedId :
-        Iterables.concat(List.of(label.getTableId()), label.getReplacedTableIdsList())) {
+        Iterables.concat(List.of(label.getTableId()), label.getOtherTableIdsList())) {
       for (Membership membership : listMemberships(loadedId, loadIndex)) {
         Stream.concat(
                 getSuccessors(membership.lineageId()).stream(),
@@ -122,23 +137,24 @@ public final class LabelLineageResolver {
     return tableIds.stream()
         .filter(id -> id != exportedTableId)
         .flatMap(id -> Stream.ofNullable(catalog.tables().get(id)))
-        .filter(table -> getPresence(load.get(), table) != LabelRowState.REMOVED)
+        .filter(
+            table ->
+                load.get().getOtherTableIdsList().contains(table.id())
+                    || getPresence(load.get(), table) != LabelRowState.REMOVED)
         .map(Table::id)
         .toList();
   }
 
   /** Reading the transaction is a random access, and matters only if the lineage has changed. */
   private long getLoadIndex(LabelStatus label) {
-    return getLineages(label.getTableId()).isEmpty()
+    return getLineages(label.getTableId()).isEmpty() && label.getOtherTableIdsCount() == 0
         ? 0
         : transactionStore.getTransaction(label.getTxnId()).getJournalIndex();
   }
 
-  /** The other tables of an imported load answer for it once the first one is gone. */
-  private Optional<Table> findReplacedTable(List<Long> replacedTableIds) {
-    return replacedTableIds.stream()
-        .flatMap(tableId -> findTable(tableId, /* loadIndex= */ 0).stream())
-        .findFirst();
+  /** The other tables of a load answer for it once the first one is gone. */
+  private Optional<Table> findFirstTable(List<Long> tableIds, long loadIndex) {
+    return tableIds.stream().flatMap(tableId -> findTable(tableId, loadIndex).stream()).findFirst();
   }
 
   /** Returns the lineages that a load into {@code tableId} at {@code loadIndex} belongs to. */
@@ -146,7 +162,19 @@ public final class LabelLineageResolver {
     return listMemberships(tableId, loadIndex).stream().mapToLong(Membership::lineageId);
   }
 
+  /**
+   * Of a load into several tables, the part that was written to {@code table} itself goes first.
+   */
   LabelRowState getPresence(TransactionStatus load, Table table) {
+    return TransactionTables.splitByTable(load).stream()
+        .sorted(Comparator.comparing(part -> part.getTableId() != table.id()))
+        .map(part -> getPresenceOfPart(part, table))
+        .filter(presence -> presence != LabelRowState.OTHER_TABLE)
+        .findFirst()
+        .orElse(LabelRowState.OTHER_TABLE);
+  }
+
+  private LabelRowState getPresenceOfPart(TransactionStatus load, Table table) {
     LabelRowState presence = getPresenceByLineage(load, table);
     for (long tableId : load.getReplacedTableIdsList()) {
       if (presence == LabelRowState.OTHER_TABLE) {
@@ -283,7 +311,11 @@ public final class LabelLineageResolver {
       if (ownTable.isPresent() && getLineageId(tableId, Long.MAX_VALUE) == membership.lineageId()) {
         return ownTable;
       }
-      List<Table> tables = getSuccessors(membership.lineageId());
+      // A table that joined the lineage before the load has not replaced the loaded one.
+      List<Table> tables =
+          getSuccessors(membership.lineageId()).stream()
+              .filter(table -> table.events().getReplaceIndex() > loadIndex)
+              .toList();
       if (!tables.isEmpty()) {
         return Optional.of(tables.getLast());
       }

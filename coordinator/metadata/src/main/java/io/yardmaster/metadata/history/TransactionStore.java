@@ -76,6 +76,20 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
         .filter(status -> !isReleased(databaseId, status));
   }
 
+  /**
+   * Returns the label if it is taken, or else as {@code attempt} committed it before its release.
+   */
+  public Optional<LabelStatus> findTakenLabel(long databaseId, LoadLabel attempt) {
+    return store
+        .find(createLabelKey(databaseId, attempt.getLabel()), LabelStatus.parser())
+        .map(this::addState)
+        .flatMap(
+            label ->
+                isReleased(databaseId, label) || label.getState() == TransactionState.ABORTED
+                    ? findCommittedAttempt(databaseId, attempt)
+                    : Optional.of(label));
+  }
+
   /** Returns the label as {@code attempt} committed it, even if it was released since. */
   public Optional<LabelStatus> findCommittedAttempt(long databaseId, LoadLabel attempt) {
     return store
@@ -119,7 +133,14 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
             .setAttemptId(label.getAttemptId())
             .setTxnId(transaction.getTxnId());
     if (transaction.getState() == TransactionState.COMMITTED) {
-      status.setState(TransactionState.COMMITTED).setTableId(transaction.getTableId());
+      TransactionStatus load =
+          transaction.getOtherTableIdsCount() == 0
+              ? transaction
+              : LabelLineageResolver.restrictToPartitions(transaction, label.getPartitionIdsList());
+      status
+          .setState(TransactionState.COMMITTED)
+          .setTableId(load.getTableId())
+          .addAllOtherTableIds(load.getOtherTableIdsList());
     }
     if (image.supports(Feature.LABEL_PARTITIONS)) {
       status.addAllPartitionIds(label.getPartitionIdsList());
@@ -135,7 +156,7 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   /** Returns whether {@code release} exempts {@code label} because of its table. */
   public boolean keepsLabel(LabelRelease release, LabelStatus label) {
     return keepsLabelOfTable(release, label, label.getTableId())
-        || label.getReplacedTableIdsList().stream()
+        || label.getOtherTableIdsList().stream()
             .anyMatch(tableId -> keepsLabelOfTable(release, label, tableId));
   }
 
@@ -196,7 +217,7 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
       if (image.supports(Feature.MANIFEST_VERSION_3)) {
         status
             .setPossiblyRemoved(label.getPossiblyRemoved())
-            .addAllReplacedTableIds(label.getReplacedTableIdsList());
+            .addAllOtherTableIds(label.getReplacedTableIdsList());
       }
       if (label.getCommitted()) {
         status.setState(TransactionState.COMMITTED).setTableId(label.getTableId());

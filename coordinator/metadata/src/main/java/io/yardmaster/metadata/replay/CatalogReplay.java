@@ -5,10 +5,13 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TableNameCheck;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.FormerNames;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -157,6 +160,17 @@ record CatalogReplay(MetadataDelta delta) {
           .discardObject(RecycledObject.Kind.TABLE, table.id(), /* force= */ false);
     } else {
       delta.catalog = delta.catalog.linkTable(table.withName(otherTable.name()));
+    }
+  }
+
+  /** Call it after {@code command} was applied. */
+  void recordFormerNames(Command command) {
+    MetadataImage before = delta.transactionStore.image();
+    if (TableNameCheck.changesNames(command) && before.supports(Feature.COMMIT_PRECONDITIONS)) {
+      FormerNames names =
+          new TableNameCheck(before.catalog(), delta.cluster.getFormerNames())
+              .addChangedNames(command, delta.catalog, delta.journalIndex);
+      delta.cluster = delta.cluster.toBuilder().setFormerNames(names).build();
     }
   }
 

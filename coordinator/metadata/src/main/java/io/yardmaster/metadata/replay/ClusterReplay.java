@@ -58,7 +58,13 @@ record ClusterReplay(MetadataDelta delta) {
 
   void raiseFeatureLevel(int level) {
     if (level > delta.toImage().featureLevel()) {
-      delta.cluster = delta.cluster.toBuilder().setFeatureLevel(level).build();
+      ClusterState.Builder cluster = delta.cluster.toBuilder().setFeatureLevel(level);
+      if (level >= Feature.COMMIT_PRECONDITIONS.getLevel()
+          && !delta.toImage().supports(Feature.COMMIT_PRECONDITIONS)
+          && !delta.catalog.tables().isEmpty()) {
+        cluster.getFormerNamesBuilder().setStartIndex(delta.journalIndex);
+      }
+      delta.cluster = cluster.build();
     }
   }
 

@@ -96,6 +96,8 @@ record ImportReplay(MetadataDelta delta) {
   private void finishImport(ImportStep.Finish finish) {
     ByteString imageFile =
         ByteString.copyFrom(finish.getChunkHashesList().stream().map(this::getChunk).toList());
+    // Jobs of the empty cluster could have the ids of imported ones.
+    delta.jobs = MetadataImage.EMPTY.jobs();
     MetadataImage image = ImageDecoder.parseImage(delta.toImage(), imageFile);
     if (image.cluster().getCutOverFinal()) {
       delta.toImage().requireFeature(Feature.FINAL_CUT_OVER, "A manifest of format_version=2");
@@ -104,6 +106,9 @@ record ImportReplay(MetadataDelta delta) {
       delta
           .toImage()
           .requireFeature(Feature.PRECOMMIT_REDO_LOGS, "Importing a pre-commit's backup");
+    }
+    if (!image.jobs().isEmpty()) {
+      delta.toImage().requireFeature(Feature.JOBS, "Importing a job");
     }
     // The epoch stays below the fence until the master has begun its term again.
     delta.cluster =
@@ -118,6 +123,7 @@ record ImportReplay(MetadataDelta delta) {
     delta.catalog = image.catalog();
     delta.accounts = image.accounts();
     delta.partitions = image.partitions();
+    delta.jobs = image.jobs();
     image.unfinishedTransactions().values().forEach(this::importTransaction);
     // The open blocks lie among the txn_ids of the previous coordinator.
     delta.idBlocks = MetadataImage.EMPTY.idBlocks();
@@ -128,6 +134,11 @@ record ImportReplay(MetadataDelta delta) {
       delta
           .toImage()
           .requireFeature(Feature.JOURNALED_PRECOMMITS, "Importing a journaled pre-commit");
+    }
+    if (transaction.getStatus().getOtherTableIdsCount() > 0) {
+      delta
+          .toImage()
+          .requireFeature(Feature.MULTI_TABLE_COMMITS, "Importing a transaction of several tables");
     }
     delta.putTransaction(transaction);
     TransactionStatus status = transaction.getStatus();

@@ -12,6 +12,7 @@ import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
@@ -85,6 +86,14 @@ public final class JournalReplay {
     } catch (YardmasterException e) {
       return false;
     }
+  }
+
+  /**
+   * Throws {@code NOT_SUPPORTED} if an earlier release would ignore a field of {@code commit}
+   * (S14).
+   */
+  public static void checkFeatureLevel(Commit commit, MetadataImage image) {
+    CommitPreconditions.checkFeatureLevel(commit, image);
   }
 
   /** Returns whether replay cannot tell which of the objects to recover was dropped last. */
@@ -178,6 +187,8 @@ public final class JournalReplay {
     RecycleReplay recycleBin = new RecycleReplay(delta);
     NodeReplay nodes = new NodeReplay(delta);
     LabelReplay labels = new LabelReplay(delta);
+    JobReplay jobs = new JobReplay(delta);
+    command.getJobUpdatesList().forEach(jobs::applyRunnerUpdate);
     long objectId = 0;
     switch (command.getKindCase()) {
       case CREATE_DATABASE -> objectId = catalog.createDatabase(command.getCreateDatabase());
@@ -229,8 +240,12 @@ public final class JournalReplay {
               new PrecommitRedoLogReplay(delta).createRedoLog(command.getCreatePrecommitRedoLog());
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
+      case CREATE_JOB -> objectId = jobs.createJob(command.getCreateJob());
+      case UPDATE_JOB -> jobs.updateJob(command.getUpdateJob());
+      case REMOVE_JOB_ID -> jobs.removeJob(command.getRemoveJobId());
       case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");
     }
+    catalog.recordFormerNames(command);
     return Outcome.newBuilder()
         .setObjectId(objectId)
         .addAllPartitionIds(delta.partitions.tailMap(firstNewId).keySet())

@@ -20,13 +20,9 @@ import java.util.stream.Stream;
 
 /** Lets exactly one transaction commit the rows of each of the {@link JournaledPrecommits}. */
 record JournaledPrecommitReplay(MetadataDelta delta) {
-  /** Returns whether {@code commit} has the rows of pre-commits. It then has no other load. */
-  static boolean isSecondPhase(Commit commit) {
-    return commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
-  }
 
   void checkFeatureLevel(Commit commit) {
-    if (!commit.getRows().isEmpty() || isSecondPhase(commit)) {
+    if (!commit.getRows().isEmpty() || JournaledPrecommits.isSecondPhase(commit)) {
       delta.toImage().requireFeature(Feature.JOURNALED_PRECOMMITS, "A journaled pre-commit");
     }
   }

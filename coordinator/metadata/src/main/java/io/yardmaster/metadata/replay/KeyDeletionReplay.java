@@ -2,9 +2,11 @@ package io.yardmaster.metadata.replay;
 
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 
@@ -17,16 +19,16 @@ record KeyDeletionReplay(MetadataDelta delta) {
     if (commit.getHasDisjointKeys() && delta.toImage().supports(Feature.DISJOINT_KEYS)) {
       return Optional.empty();
     }
-    long tableId = commit.getTableId();
+    List<Long> tableIds = TransactionTables.listIds(commit);
     LongPredicate hasPendingUpdate =
         delta.indexWrites(
-            tableId, TransactionState.PRECOMMITTED, write -> write.getKeysReadIndex() > 0);
+            tableIds, TransactionState.PRECOMMITTED, write -> write.getKeysReadIndex() > 0);
     LongPredicate hasPendingDeletion =
         delta
-            .indexWrites(tableId, TransactionState.PRECOMMITTED, PartitionWrite::getDeletesKeys)
+            .indexWrites(tableIds, TransactionState.PRECOMMITTED, PartitionWrite::getDeletesKeys)
             .or(
                 delta.indexWrites(
-                    tableId, TransactionState.COMMITTED, PartitionWrite::getDeletesKeys));
+                    tableIds, TransactionState.COMMITTED, PartitionWrite::getDeletesKeys));
     return commit.getPartitionsList().stream()
         .filter(
             write ->

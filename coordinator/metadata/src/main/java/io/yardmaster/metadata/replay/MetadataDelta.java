@@ -10,10 +10,12 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.OutdatedReplicas;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -45,6 +47,7 @@ final class MetadataDelta {
   PSortedMap<Long, Partition> partitions;
   PSortedMap<Long, UnfinishedTransaction> transactions;
   PSortedMap<String, IdBlock> idBlocks;
+  PSortedMap<Long, Job> jobs;
 
   /** The history before this record. */
   final TransactionStore transactionStore;
@@ -65,6 +68,7 @@ final class MetadataDelta {
     partitions = image.partitions();
     transactions = image.unfinishedTransactions();
     idBlocks = image.idBlocks();
+    jobs = image.jobs();
   }
 
   /** Refuses the record unless {@code condition} holds. */
@@ -86,11 +90,15 @@ final class MetadataDelta {
     return toImage().getPartition(partitionId);
   }
 
-  /** Returns what the unfinished transactions in {@code state} write into the table. */
-  Stream<PartitionWrite> streamWrites(long tableId, TransactionState state) {
+  /**
+   * Returns what the unfinished transactions in {@code state} write, if they have one of {@code
+   * tableIds}.
+   */
+  Stream<PartitionWrite> streamWrites(List<Long> tableIds, TransactionState state) {
     return transactions.values().stream()
         .map(UnfinishedTransaction::getStatus)
-        .filter(status -> status.getTableId() == tableId && status.getState() == state)
+        .filter(
+            status -> status.getState() == state && TransactionTables.includesAny(status, tableIds))
         .flatMap(status -> status.getPartitionsList().stream());
   }
 
@@ -99,11 +107,11 @@ final class MetadataDelta {
    * filter}. Only its first use visits the transactions.
    */
   LongPredicate indexWrites(
-      long tableId, TransactionState state, Predicate<PartitionWrite> filter) {
+      List<Long> tableIds, TransactionState state, Predicate<PartitionWrite> filter) {
     Supplier<Set<Long>> partitionIds =
         Suppliers.memoize(
             () ->
-                streamWrites(tableId, state)
+                streamWrites(tableIds, state)
                     .filter(filter)
                     .map(PartitionWrite::getPartitionId)
                     .collect(Collectors.toSet()));
@@ -178,6 +186,6 @@ final class MetadataDelta {
 
   MetadataImage toImage() {
     return new MetadataImage(
-        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks);
+        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks, jobs);
   }
 }

@@ -287,6 +287,9 @@ record RecycleReplay(MetadataDelta delta) {
       }
     }
     delta.catalog = delta.catalog.withoutObject(id);
+    if (kind != RecycledObject.Kind.PARTITION) {
+      new JobReplay(delta).removeOwnedJobs(id);
+    }
   }
 
   /** Lists the table's partitions, including the temporary and recycled ones. */

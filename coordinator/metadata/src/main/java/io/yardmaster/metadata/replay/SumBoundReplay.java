@@ -4,11 +4,13 @@ import com.google.common.base.Suppliers;
 import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -24,7 +26,7 @@ record SumBoundReplay(MetadataDelta delta) {
    */
   Optional<PartitionWrite> findUncheckedWrite(Commit commit) {
     Supplier<Map<Long, Double>> precommittedBounds =
-        Suppliers.memoize(() -> sumPrecommittedBounds(commit.getTableId()));
+        Suppliers.memoize(() -> sumPrecommittedBounds(TransactionTables.listIds(commit)));
     return streamSumWrites(commit)
         .filter(
             write -> delta.getPartition(write.getPartitionId()).mayOverflowSum(write.getSumBound()))
@@ -37,9 +39,9 @@ record SumBoundReplay(MetadataDelta delta) {
   }
 
   /** Returns the total of each partition id. A pre-commit without a bound may have any sums. */
-  private Map<Long, Double> sumPrecommittedBounds(long tableId) {
+  private Map<Long, Double> sumPrecommittedBounds(List<Long> tableIds) {
     return delta
-        .streamWrites(tableId, TransactionState.PRECOMMITTED)
+        .streamWrites(tableIds, TransactionState.PRECOMMITTED)
         .collect(
             Collectors.toMap(
                 PartitionWrite::getPartitionId,
@@ -64,7 +66,9 @@ record SumBoundReplay(MetadataDelta delta) {
     }
     LongPredicate needsStoredSums =
         delta.indexWrites(
-            commit.getTableId(), TransactionState.PRECOMMITTED, write -> write.getSumBound() >= 1);
+            TransactionTables.listIds(commit),
+            TransactionState.PRECOMMITTED,
+            write -> write.getSumBound() >= 1);
     return commit.getPartitionsList().stream()
         .filter(write -> write.getDeletesKeys() && needsStoredSums.test(write.getPartitionId()))
         .findFirst();
@@ -99,7 +103,7 @@ record SumBoundReplay(MetadataDelta delta) {
       putBound(
           partition,
           delta
-              .streamWrites(partition.tableId(), TransactionState.PRECOMMITTED)
+              .streamWrites(List.of(partition.tableId()), TransactionState.PRECOMMITTED)
               .filter(write -> write.getPartitionId() == partition.id())
               .mapToDouble(PartitionWrite::getSumBound)
               .reduce(command.getSumBound(), (total, bound) -> Math.nextUp(total + bound)));

@@ -3,17 +3,16 @@ package io.yardmaster.metadata.replay;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.CommitRefusal;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Commit;
@@ -27,26 +26,24 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.Visible;
-import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Decides commits (S4), aborts (S5) and visibility (S6). */
 record TransactionReplay(MetadataDelta delta) {
-  private record Rejection(AbortCause cause, String reason) {}
 
   Outcome commit(Commit commit) {
     new JournaledPrecommitReplay(delta).checkFeatureLevel(commit);
+    CommitPreconditions.checkFeatureLevel(commit, delta.toImage());
+    CommitPreconditions preconditions = new CommitPreconditions(delta);
     TransactionStatus previous = delta.transactionStore.getTransaction(commit.getTxnId());
     if (previous.getState() != TransactionState.UNKNOWN) {
       // A retry after a lost reply needs the labels too.
       return toOutcome(
           previous,
           previous.getAbortCause() == AbortCause.LABEL_TAKEN
-              ? findTakenLabels(previous.getDatabaseId(), commit)
+              ? preconditions.findTakenLabels(previous.getDatabaseId(), commit)
               : List.of());
     }
     long databaseId =
@@ -55,15 +52,17 @@ record TransactionReplay(MetadataDelta delta) {
         previous.toBuilder()
             .setDatabaseId(databaseId)
             .setTableId(commit.getTableId())
+            .addAllOtherTableIds(commit.getOtherTableIdsList())
             .addAllPartitions(commit.getPartitionsList())
             .setFirstLabel(commit.getLabelsCount() == 0 ? "" : commit.getLabels(0).getLabel())
             .build();
-    List<LabelStatus> takenLabels = findTakenLabels(databaseId, commit);
-    Optional<Rejection> rejection = findRejection(commit, takenLabels);
-    if (rejection.isPresent()) {
-      return toOutcome(markAborted(status, rejection.get()), takenLabels);
+    List<LabelStatus> takenLabels = preconditions.findTakenLabels(databaseId, commit);
+    Optional<CommitRefusal> refusal = preconditions.findRefusal(commit, takenLabels);
+    if (refusal.isPresent()) {
+      return toOutcome(markAborted(status, refusal.get()), takenLabels);
     }
-    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
+    commit.getJobUpdatesList().forEach(new JobReplay(delta)::applyRunnerUpdate);
+    if (JournaledPrecommits.isSecondPhase(commit)) {
       // The pre-commits keep their labels, and have counted their sums.
       TransactionStatus shared = markCommitted(status, commit.getStaged());
       new JournaledPrecommitReplay(delta).commitPrecommits(commit);
@@ -101,7 +100,7 @@ record TransactionReplay(MetadataDelta delta) {
             || (status.getState() == TransactionState.UNKNOWN
                 && (precedesJournal || delta.toImage().isIdBlockOpen(abort.getTxnId())));
     if (isUndecided) {
-      status = markAborted(status, new Rejection(AbortCause.REQUESTED, abort.getReason()));
+      status = markAborted(status, new CommitRefusal(AbortCause.REQUESTED, abort.getReason()));
     }
     return toOutcome(status, List.of());
   }
@@ -172,135 +171,6 @@ record TransactionReplay(MetadataDelta delta) {
     new PrecommitRedoLogReplay(delta).purgeRedoLog(txnId);
   }
 
-  private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
-    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
-      return new JournaledPrecommitReplay(delta).findDecidedLabels(commit);
-    }
-    return commit.getLabelsList().stream()
-        .flatMap(label -> delta.transactionStore.findLabel(databaseId, label.getLabel()).stream())
-        .filter(label -> label.getState() != TransactionState.ABORTED)
-        .toList();
-  }
-
-  private Optional<Rejection> findRejection(Commit commit, List<LabelStatus> takenLabels) {
-    if (!takenLabels.isEmpty()) {
-      return refuse(AbortCause.LABEL_TAKEN, "label=%s is taken", takenLabels.getFirst().getLabel());
-    }
-    if (hasDuplicates(commit.getLabelsList(), LoadLabel::getLabel)
-        || hasDuplicates(commit.getPartitionsList(), PartitionWrite::getPartitionId)) {
-      return refuse(AbortCause.REQUESTED, "the commit lists a label or a partition twice");
-    }
-    if (!delta.toImage().isIdBlockOpen(commit.getTxnId())) {
-      return refuse(
-          AbortCause.ID_BLOCK_CLOSED, "the id block of txnId=%d is closed", commit.getTxnId());
-    }
-    if (commit.getTableId() != PrecommitRedoLogs.TABLE_ID
-        && delta.catalog.findTable(commit.getTableId()).isEmpty()) {
-      return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
-    }
-    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
-      // Conflicts were decided at the pre-commits, which have held other writes off since.
-      return findUnwritablePartition(commit).or(() -> findRowCountMismatch(commit));
-    }
-    if (!JournaledPrecommits.hasCapacity(delta.cluster, commit.getRows())) {
-      return refuse(
-          AbortCause.JOURNALED_ROWS_LIMIT,
-          "pre-committed rows would exceed maxTotalBytes=%d",
-          JournaledPrecommits.MAX_TOTAL_BYTES);
-    }
-    return findReadConflict(commit)
-        .or(() -> findUnwritablePartition(commit))
-        .or(() -> findUncheckedSum(commit))
-        .or(() -> findDeletionConflict(commit));
-  }
-
-  private Optional<Rejection> findRowCountMismatch(Commit commit) {
-    return new JournaledPrecommitReplay(delta).hasMatchingRowCounts(commit)
-        ? Optional.empty()
-        : refuse(AbortCause.REQUESTED, "its row counts differ from those of its pre-commits");
-  }
-
-  private Optional<Rejection> findDeletionConflict(Commit commit) {
-    return new KeyDeletionReplay(delta)
-        .findConflictingWrite(commit)
-        .flatMap(
-            write ->
-                refuse(
-                    AbortCause.READ_CONFLICT,
-                    "in partitionId=%d, a deletion conflicts with a concurrent or pre-committed partial update that omits a NOT NULL or time-default column",
-                    write.getPartitionId()));
-  }
-
-  private Optional<Rejection> findReadConflict(Commit commit) {
-    for (PartitionVersion read : commit.getReadVersionsList()) {
-      Partition partition = findLivePartition(read.getPartitionId());
-      if (partition == null || partition.committedVersion() != read.getVersion()) {
-        return refuse(
-            AbortCause.READ_CONFLICT,
-            "partitionId=%d changed after version=%d was read",
-            read.getPartitionId(),
-            read.getVersion());
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<Rejection> findUncheckedSum(Commit commit) {
-    return new SumBoundReplay(delta)
-        .findUncheckedWrite(commit)
-        .flatMap(
-            write ->
-                refuse(
-                    AbortCause.READ_CONFLICT,
-                    "together with a concurrent or pre-committed load, a SUM in partitionId=%d could exceed its type",
-                    write.getPartitionId()));
-  }
-
-  private Optional<Rejection> findUnwritablePartition(Commit commit) {
-    StagedAcknowledgments acknowledgments =
-        new StagedAcknowledgments(commit.getStaged(), delta.nodes);
-    for (PartitionWrite write : commit.getPartitionsList()) {
-      Partition partition = findLivePartition(write.getPartitionId());
-      if (partition == null || partition.tableId() != commit.getTableId()) {
-        return refuse(
-            AbortCause.TARGET_DROPPED,
-            "partitionId=%d was dropped or truncated",
-            write.getPartitionId());
-      }
-      if (!partition.acceptsBuckets(write) || write.getTabletVersionsCount() > 0) {
-        return refuse(
-            AbortCause.REQUESTED,
-            "buckets=%s and tabletVersions=%s are invalid for partitionId=%d",
-            write.getBucketsList(),
-            write.getTabletVersionsList(),
-            partition.id());
-      }
-      if (partition.created()
-          && !commit.getRows().isEmpty()
-          && commit.getPrecommitTimeoutMillis() > 0) {
-        continue; // The second phase stages the rows.
-      }
-      TabletLayout layout = partition.layout();
-      for (int bucket : partition.listWrittenBuckets(write)) {
-        if (!partition.created()
-            || !layout.hasMajority(bucket, slot -> acknowledgments.isStaged(layout, slot))) {
-          return refuse(
-              AbortCause.NO_REPLICA_MAJORITY,
-              "fewer than %d voting replicas of tabletId=%d have staged the rows",
-              layout.getMajority(bucket),
-              layout.getTabletId(bucket));
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private @Nullable Partition findLivePartition(long partitionId) {
-    return delta.catalog.recycleBin().containsKey(partitionId)
-        ? null
-        : delta.partitions.get(partitionId);
-  }
-
   private TransactionStatus markPrecommitted(TransactionStatus previous, Commit commit) {
     TransactionStatus status = changeState(previous, TransactionState.PRECOMMITTED).build();
     UnfinishedTransaction.Builder transaction =
@@ -327,22 +197,24 @@ record TransactionReplay(MetadataDelta delta) {
         Partition committed = partition.withNextVersionCommitted(write);
         delta.putPartition(committed);
         new RetainedPredicateReplay(delta).addPredicates(write);
-        builder.addPartitions(PartitionWrites.assignVersions(write, committed));
+        PartitionWrite assigned = PartitionWrites.assignVersions(write, committed);
+        builder.addPartitions(
+            previous.getOtherTableIdsCount() == 0
+                ? assigned
+                : assigned.toBuilder().setTableId(partition.tableId()).build());
       }
     }
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
-    new CatalogReplay(delta).clearLoader(status.getTableId());
+    TransactionTables.listIds(status).forEach(new CatalogReplay(delta)::clearLoader);
     delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     return status;
   }
 
-  private TransactionStatus markAborted(TransactionStatus previous, Rejection rejection) {
-    TransactionStatus status =
-        changeState(previous, TransactionState.ABORTED)
-            .setAbortCause(rejection.cause())
-            .setAbortReason(rejection.reason())
-            .build();
+  private TransactionStatus markAborted(TransactionStatus previous, CommitRefusal refusal) {
+    TransactionStatus.Builder builder = changeState(previous, TransactionState.ABORTED);
+    refusal.describeAbort(builder);
+    TransactionStatus status = builder.build();
     delta.removeTransaction(status.getTxnId());
     new PrecommitRedoLogReplay(delta).purgeRedoLog(status.getTxnId());
     delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
@@ -358,15 +230,6 @@ record TransactionReplay(MetadataDelta delta) {
 
   private void putUnfinished(UnfinishedTransaction.Builder transaction) {
     delta.putTransaction(transaction.build());
-  }
-
-  private static <T> boolean hasDuplicates(List<T> items, Function<T, Object> getKey) {
-    return items.size() > 1 && items.stream().map(getKey).distinct().count() < items.size();
-  }
-
-  @FormatMethod
-  private static Optional<Rejection> refuse(AbortCause cause, String format, Object... arguments) {
-    return Optional.of(new Rejection(cause, format.formatted(arguments)));
   }
 
   private static Outcome toOutcome(TransactionStatus status, List<LabelStatus> takenLabels) {

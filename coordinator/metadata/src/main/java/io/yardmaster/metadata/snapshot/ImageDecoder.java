@@ -20,6 +20,7 @@ import io.yardmaster.metadata.WriteSummary;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.ImageEntry;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.ViewDefinition;
@@ -41,6 +42,7 @@ public final class ImageDecoder {
   private PSortedMap<Long, Partition> partitions;
   private PSortedMap<Long, UnfinishedTransaction> transactions;
   private PSortedMap<String, IdBlock> idBlocks;
+  private PSortedMap<Long, Job> jobs;
 
   /** Starts from the contents of {@code base}. */
   private ImageDecoder(MetadataImage base) {
@@ -52,6 +54,7 @@ public final class ImageDecoder {
     partitions = base.partitions();
     transactions = base.unfinishedTransactions();
     idBlocks = base.idBlocks();
+    jobs = base.jobs();
   }
 
   /** Adds the contents of an image file to {@code base}, or throws {@code CORRUPT_DATA}. */
@@ -92,6 +95,7 @@ public final class ImageDecoder {
                   entry.getTransaction().getStatus().getTxnId(), entry.getTransaction());
       case ID_BLOCK ->
           idBlocks = idBlocks.plus(entry.getIdBlock().getCoordinatorAddress(), entry.getIdBlock());
+      case JOB -> jobs = jobs.plus(entry.getJob().getId(), entry.getJob());
       case KIND_NOT_SET ->
           throw new YardmasterException(ErrorCode.CORRUPT_DATA, "An image entry has no kind");
     }
@@ -99,7 +103,7 @@ public final class ImageDecoder {
 
   private MetadataImage toImage() {
     return new MetadataImage(
-        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks);
+        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks, jobs);
   }
 
   private void addDatabase(ImageEntry.DatabaseEntry entry) {

@@ -98,7 +98,8 @@ public final class ImageEncoder {
             image.unfinishedTransactions().values().stream()
                 .map(transaction -> ImageEntry.newBuilder().setTransaction(transaction)),
             image.idBlocks().values().stream()
-                .map(block -> ImageEntry.newBuilder().setIdBlock(block)))
+                .map(block -> ImageEntry.newBuilder().setIdBlock(block)),
+            image.jobs().values().stream().map(job -> ImageEntry.newBuilder().setJob(job)))
         .map(ImageEntry.Builder::build);
   }
 

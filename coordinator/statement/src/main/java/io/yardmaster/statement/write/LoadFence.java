@@ -95,10 +95,12 @@ final class LoadFence {
                     .anyMatch(
                         write ->
                             partitionIds.contains(write.getPartitionId())
-                                || (status.getTableId() == fencedTableId
+                                || (context.getImage().isRegularPartition(write.getPartitionId())
                                     && context
-                                        .getImage()
-                                        .isRegularPartition(write.getPartitionId()))))
+                                            .getImage()
+                                            .getPartition(write.getPartitionId())
+                                            .tableId()
+                                        == fencedTableId)))
         .findFirst();
   }
 
