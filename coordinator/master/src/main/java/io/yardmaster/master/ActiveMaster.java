@@ -15,7 +15,9 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.CatalogMaintenance;
 import io.yardmaster.master.catalog.CommandExecutor;
+import io.yardmaster.master.catalog.ExpiredPartitionCheck;
 import io.yardmaster.master.catalog.PrecommitRedoLogCleaner;
+import io.yardmaster.master.catalog.ReleasedLabelPurger;
 import io.yardmaster.master.catalog.ReplicaCreator;
 import io.yardmaster.master.catalog.RetiredReplicaScanner;
 import io.yardmaster.master.compaction.CompactionMonitor;
@@ -27,6 +29,7 @@ import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.PlacementScanner;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.repair.ReportReconciler;
+import io.yardmaster.master.transaction.CommitAdmission;
 import io.yardmaster.master.transaction.Publisher;
 import io.yardmaster.master.transaction.RequestedHolds;
 import io.yardmaster.master.transaction.TransactionManager;
@@ -68,7 +71,8 @@ final class ActiveMaster implements MemberService {
             masterContext,
             new Publisher(masterContext, nodes, repairs, nodeCommands, compaction),
             new TransactionMonitor(masterContext, nodes, repairs, nodeCommands),
-            repairs,
+            new CommitAdmission(
+                masterContext, repairs, new ExpiredPartitionCheck(masterContext, coordinators)),
             nodeCommands);
     requestedHolds = new RequestedHolds(masterContext, transactions);
     commands =
@@ -88,6 +92,7 @@ final class ActiveMaster implements MemberService {
     compaction.start();
     new PlacementScanner(masterContext, nodes, placer, repairs, compaction).start();
     new CatalogMaintenance(masterContext, commands, coordinators).start();
+    new ReleasedLabelPurger(masterContext).start();
     new RetiredReplicaScanner(masterContext, nodes, placer, nodeCommands).start();
   }
 

@@ -124,7 +124,19 @@ public enum Feature {
   JOBS(4),
 
   /** Manifests of version 4, with jobs and transactions of several tables. */
-  MANIFEST_VERSION_4(4);
+  MANIFEST_VERSION_4(4),
+
+  /** A temporary partition with a load goes to the recycle bin, unless its drop is forced. */
+  RECYCLED_TEMPORARY_PARTITIONS(4),
+
+  /** Each partition has the journal indexes of its first and last load. */
+  LOAD_INDEXES(4),
+
+  /** The property {@code dynamic_partition.reserved_history_periods}. */
+  RESERVED_PERIODS(4),
+
+  /** The record {@code PurgeLabels}. */
+  LABEL_PURGE(4);
 
   private final int level;
 

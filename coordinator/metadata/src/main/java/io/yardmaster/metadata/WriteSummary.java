@@ -10,21 +10,33 @@ import java.util.List;
  *     no bound is known
  * @param lastDeletionIndex the journal index at which the last deletion of a key became visible
  * @param retainedPredicates oldest first
+ * @param firstLoadIndex the earliest journal index at which one of its loads began; 0 if unknown
+ * @param lastLoadIndex the journal index at which its last load became visible; 0 if unknown
  */
 public record WriteSummary(
-    double sumBound, long lastDeletionIndex, List<RetainedPredicates> retainedPredicates) {
-  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of());
+    double sumBound,
+    long lastDeletionIndex,
+    List<RetainedPredicates> retainedPredicates,
+    long firstLoadIndex,
+    long lastLoadIndex) {
+  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0);
 
   public WriteSummary withSumBound(double newBound) {
-    return new WriteSummary(newBound, lastDeletionIndex, retainedPredicates);
+    return new WriteSummary(
+        newBound, lastDeletionIndex, retainedPredicates, firstLoadIndex, lastLoadIndex);
   }
 
   public WriteSummary withLastDeletionIndex(long newIndex) {
-    return new WriteSummary(sumBound, newIndex, retainedPredicates);
+    return new WriteSummary(sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex);
   }
 
   public WriteSummary withRetainedPredicates(List<RetainedPredicates> entries) {
-    return new WriteSummary(sumBound, lastDeletionIndex, List.copyOf(entries));
+    return new WriteSummary(
+        sumBound, lastDeletionIndex, List.copyOf(entries), firstLoadIndex, lastLoadIndex);
+  }
+
+  public WriteSummary withLoadIndexes(long firstIndex, long lastIndex) {
+    return new WriteSummary(sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex);
   }
 
   /** Returns the bytes of one replica of each tablet. */

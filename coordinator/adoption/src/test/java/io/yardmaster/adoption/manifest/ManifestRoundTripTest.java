@@ -61,6 +61,8 @@ class ManifestRoundTripTest {
           "StorageNode.registration_index",
           "PartitionEntry.layout_index",
           "PartitionEntry.last_deletion_index",
+          "PartitionEntry.first_load_index",
+          "PartitionEntry.last_load_index",
           "RecycledObject.drop_index",
           "TransactionStatus.journal_index",
           "TransactionStatus.time_millis",

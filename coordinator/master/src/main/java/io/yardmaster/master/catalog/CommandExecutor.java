@@ -50,6 +50,7 @@ public final class CommandExecutor {
   private final PrecommitRedoLogCleaner redoLogCleaner;
   private final TransactionManager transactions;
   private final CatalogLimits limits;
+  private final ExpiredPartitionCheck expiredPartitions;
 
   public CommandExecutor(
       MasterContext masterContext,
@@ -67,6 +68,7 @@ public final class CommandExecutor {
     this.redoLogCleaner = redoLogCleaner;
     this.transactions = transactions;
     limits = new CatalogLimits(masterContext, nodes, placer);
+    expiredPartitions = new ExpiredPartitionCheck(masterContext, coordinators);
   }
 
   /** Finishes the partitions that an earlier master left half created. */
@@ -183,6 +185,7 @@ public final class CommandExecutor {
                       .clearResolvedTables()
                       .clearConditional()
                       .clearReplacesAllRows()
+                      .clearDiscardsLoads()
                       .build(),
                   image));
       CommandRecord record =
@@ -211,6 +214,8 @@ public final class CommandExecutor {
       if (!command.hasCreatePrecommitRedoLog()) {
         CatalogConflicts.checkPrecommits(image, preview.image());
         CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
+        TableSwapCheck.checkLaterLoads(requested, image);
+        expiredPartitions.checkCommand(command, image, preview.image());
         DecommissionCheck.checkRemainingNodes(command, preview.image(), nodes);
         reservations.add(limits.reserveCapacity(command, image, preview.image()));
       }
@@ -267,10 +272,7 @@ public final class CommandExecutor {
   }
 
   private List<PartitionDefinition> listDynamicPartitions(Command.CreateTable create) {
-    Instant now =
-        coordinators
-            .findMajorityTime()
-            .orElseGet(() -> Instant.ofEpochMilli(masterContext.currentTimeMillis()));
+    Instant now = expiredPartitions.getTime();
     return parseDynamicPartitioning(create.getDefinition())
         .map(rule -> rule.listInitialPartitions(create.getPartitionsList(), now))
         .orElse(List.of());

@@ -3,6 +3,7 @@ package io.yardmaster.master.catalog;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -49,6 +50,7 @@ import java.util.stream.IntStream;
  * @param columnKind the partition column's type; an integer has the digits {@code yyyyMMdd}
  * @param firstCreatedOffset the oldest period for which a partition is created
  * @param firstKeptOffset partitions before this period are dropped; empty to keep all
+ * @param reservedPeriods partitions that overlap one of these are never dropped
  */
 public record DynamicPartitioning(
     PartitionPeriod unit,
@@ -59,7 +61,8 @@ public record DynamicPartitioning(
     int firstDay,
     int firstCreatedOffset,
     int lastCreatedOffset,
-    OptionalInt firstKeptOffset) {
+    OptionalInt firstKeptOffset,
+    List<Range<LocalDateTime>> reservedPeriods) {
 
   private static final String PROPERTY_PREFIX = "dynamic_partition.";
   private static final int MAX_OFFSET = 4_096;
@@ -117,8 +120,7 @@ public record DynamicPartitioning(
     if (!properties.hasAny() || !properties.getBoolean("enable", true)) {
       return Optional.empty();
     }
-    // Ignoring reserved periods would drop partitions that the user has asked to keep.
-    properties.checkUnset("reserved_history_periods", "NULL");
+
     PartitionPeriod unit =
         properties.get(
             "time_unit",
@@ -164,14 +166,18 @@ public record DynamicPartitioning(
                 : properties.getInt("start_day_of_month", 1, 1, 28),
             firstCreatedOffset,
             properties.getInt("end", null, 0, MAX_OFFSET),
-            start < -MAX_OFFSET * 100 ? OptionalInt.empty() : OptionalInt.of(start)));
+            start < -MAX_OFFSET * 100 ? OptionalInt.empty() : OptionalInt.of(start),
+            properties.get(
+                "reserved_history_periods",
+                "NULL",
+                "periods such as [2026-01-01,2026-01-31],[2026-06-01 08:00:00,2026-06-01 17:00:00], none ending before its start",
+                ReservedPeriods::parsePeriods)));
   }
 
   /** Throws if a master of an earlier release could not maintain these partitions (S14). */
   void checkFeatureLevel(MetadataImage image) {
-    if (isInteger(columnKind)) {
-      image.requireFeature(
-          Feature.INTEGER_DYNAMIC_PARTITIONS, "Dynamic partitioning on an integer column");
+    if (!reservedPeriods.isEmpty()) {
+      image.requireFeature(Feature.RESERVED_PERIODS, PROPERTY_PREFIX + "reserved_history_periods");
     }
   }
 
@@ -250,7 +256,10 @@ public record DynamicPartitioning(
         .values();
   }
 
-  /** Returns the partitions of {@code table} that end before the first kept period. */
+  /**
+   * Returns the partitions of {@code table} that end before the first kept period, and are not
+   * reserved.
+   */
   public List<PartitionIndex.Entry> listExpiredPartitions(Table table, Instant now) {
     if (firstKeptOffset.isEmpty()) {
       return List.of();
@@ -258,7 +267,18 @@ public record DynamicPartitioning(
     PartitionKey firstKeptKey = toKey(getPeriodStart(now, firstKeptOffset.getAsInt()));
     return table.partitions().getEntries().stream()
         .takeWhile(entry -> !PartitionKeys.isBelowUpperBound(firstKeptKey, entry.definition()))
+        .filter(entry -> !isReserved(entry.definition()))
         .toList();
+  }
+
+  private boolean isReserved(PartitionDefinition partition) {
+    return reservedPeriods.stream()
+        .anyMatch(
+            period ->
+                PartitionKeys.isBelowUpperBound(toKey(period.lowerEndpoint()), partition)
+                    && PartitionKeys.compare(
+                            partition.getLowerBound(), toKey(period.upperEndpoint()))
+                        <= 0);
   }
 
   private LocalDateTime getPeriodStart(Instant now, int offset) {

@@ -25,13 +25,6 @@ record PropertyReader(Map<String, String> properties, String prefix) {
     }
   }
 
-  void checkUnset(String name, String unsetText) {
-    if (!properties.getOrDefault(prefix + name, unsetText).equalsIgnoreCase(unsetText)) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED, "Property '%s' is not supported".formatted(prefix + name));
-    }
-  }
-
   boolean getBoolean(String name, boolean defaultValue) {
     return get(
         name,

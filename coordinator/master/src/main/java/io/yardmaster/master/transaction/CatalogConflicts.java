@@ -168,7 +168,12 @@ public final class CatalogConflicts {
     String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
     Table table = before.catalog().getTable(command.getParentId());
     PartitionDefinition recovered =
-        after.catalog().getTable(table.id()).getPartition(name).definition();
+        after
+            .catalog()
+            .getTable(table.id())
+            .viewAreaOf(List.of(name))
+            .getPartition(name)
+            .definition();
     if (table
         .partitions()
         .findByName(name)

@@ -1,6 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.catalog.ExpiredPartitionCheck;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.metadata.Catalog;
@@ -23,12 +24,13 @@ import java.util.Optional;
 
 /**
  * What the master checks before it journals a commit, because replay cannot: what depends on a
- * setting, a lease, the nodes or the keys of rows. Below {@link Feature#COMMIT_PRECONDITIONS} it
+ * setting, a clock, the nodes or the keys of rows. Below {@link Feature#COMMIT_PRECONDITIONS} it
  * also evaluates the preconditions that replay decides from that level on.
  */
-final class CommitAdmission {
+public final class CommitAdmission {
   private final MasterContext masterContext;
   private final RepairScheduler repairs;
+  private final ExpiredPartitionCheck expiredPartitions;
   private final PrecommitLimit precommitLimit;
   private final LegacyConflictChecker legacyConflicts;
   private final KeyConflicts keyConflicts;
@@ -36,9 +38,13 @@ final class CommitAdmission {
   /** Stands for {@code ClusterState.former_names} below that level. */
   private FormerNames formerNames;
 
-  CommitAdmission(MasterContext masterContext, RepairScheduler repairs) {
+  public CommitAdmission(
+      MasterContext masterContext,
+      RepairScheduler repairs,
+      ExpiredPartitionCheck expiredPartitions) {
     this.masterContext = masterContext;
     this.repairs = repairs;
+    this.expiredPartitions = expiredPartitions;
     precommitLimit = new PrecommitLimit(masterContext);
     legacyConflicts = new LegacyConflictChecker(masterContext);
     keyConflicts = new KeyConflicts(masterContext);
@@ -83,6 +89,7 @@ final class CommitAdmission {
                 () ->
                     describeDivergence(commit.getPartitionsList())
                         .or(() -> describeOverwrite(commit))
+                        .or(() -> expiredPartitions.findRefusal(commit))
                         .or(() -> findReplayDefect(record))
                         .or(() -> precommitLimit.tryReserveRowsets(commit))
                         .map(CommitRejection::ofReason));

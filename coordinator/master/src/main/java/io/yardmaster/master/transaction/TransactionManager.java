@@ -6,7 +6,6 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
-import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -49,14 +48,14 @@ public final class TransactionManager {
       MasterContext masterContext,
       Publisher publisher,
       TransactionMonitor monitor,
-      RepairScheduler repairs,
+      CommitAdmission admission,
       NodeCommands nodeCommands) {
     this.masterContext = masterContext;
     this.publisher = publisher;
     this.monitor = monitor;
     this.nodeCommands = nodeCommands;
     gate = masterContext.getCommitGate();
-    admission = new CommitAdmission(masterContext, repairs);
+    this.admission = admission;
   }
 
   /** Takes over the unfinished transactions of earlier masters. */

@@ -76,6 +76,31 @@ class DynamicPartitioningTest {
   }
 
   @Test
+  void keepsPartitionsThatOverlapReservedPeriod() {
+    PartitionIndex index = PartitionIndex.EMPTY;
+    for (PartitionDefinition partition :
+        parseRule("time_unit=DAY,end=5").listRequiredPartitions(NOW)) {
+      index = index.plus(new PartitionIndex.Entry(index.size(), partition));
+    }
+    DynamicPartitioning rule =
+        parseRule(
+            "time_unit=DAY,end=0,start=-1,reserved_history_periods=[2027-01-09,2027-01-10], [2027-01-12 08:00:00, 2027-01-12 09:00:00]");
+
+    assertThat(
+            rule.listExpiredPartitions(
+                new Table(1, 2, "events", TableDefinition.getDefaultInstance(), index),
+                NOW.plus(Duration.ofDays(30))))
+        .extracting(PartitionIndex.Entry::name)
+        .containsExactly("p20270108", "p20270111", "p20270113");
+    for (String invalid :
+        List.of(
+            "[2027-01-09,2027-01-08]", "[2027-01-09,2027-01-10] x", "[2027-01-09,2027-02-30]")) {
+      assertThatThrownBy(() -> parseRule("time_unit=DAY,end=1,reserved_history_periods=" + invalid))
+          .hasMessageContaining("expected periods such as");
+    }
+  }
+
+  @Test
   void fillsGapsAroundPartitionsOfShorterUnit() {
     List<PartitionDefinition> days = parseRule("time_unit=DAY,end=2").listRequiredPartitions(NOW);
 
@@ -95,7 +120,7 @@ class DynamicPartitioningTest {
     assertThatThrownBy(() -> parseRule("time_unit=DAY,end=1,start=3"))
         .hasMessageContaining("'dynamic_partition.start' = '3'");
     assertThatThrownBy(() -> parseRule("time_unit=DAY,end=1,reserved_history_periods=[a]"))
-        .hasMessageContaining("not supported");
+        .hasMessageContaining("expected periods such as");
   }
 
   private static LocalDate getLowerBound(PartitionDefinition partition) {
@@ -111,7 +136,7 @@ class DynamicPartitioningTest {
                         Column.newBuilder().setType(DataType.newBuilder().setKind(TypeKind.DATE))))
             .setPartitioning(
                 Partitioning.newBuilder().setKind(Partitioning.Kind.RANGE).addColumnIds(0));
-    Splitter.on(',')
+    Splitter.onPattern(",(?=[a-z])")
         .withKeyValueSeparator('=')
         .split("prefix=p," + properties)
         .forEach((name, value) -> table.putProperties("dynamic_partition." + name, value));

@@ -15,7 +15,7 @@ public interface KeyValueStore {
   List<Map.Entry<ByteString, ByteString>> scanPrefix(
       ByteString prefix, ByteString startKey, int limit);
 
-  /** Stores {@code entries} atomically. */
+  /** Stores {@code entries} atomically. An empty value reads as absent, and may delete its key. */
   void putAll(Map<ByteString, ByteString> entries);
 
   /** Writes the current contents to {@code directory}, which must not exist. Any thread. */

@@ -161,7 +161,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         () -> {
           try (WriteBatch batch = new WriteBatch()) {
             for (Map.Entry<ByteString, ByteString> entry : entries.entrySet()) {
-              batch.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+              if (entry.getValue().isEmpty()) {
+                batch.delete(entry.getKey().toByteArray());
+              } else {
+                batch.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+              }
             }
             database.write(writeOptions, batch);
           }

@@ -12,6 +12,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -117,10 +118,7 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
   public Stream<ExportedLabel> streamLabelsAfter(long databaseId, String previousLabel) {
     LabelExporter exporter = new LabelExporter(this);
-    ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
-    return store
-        .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
-        .map(this::addState)
+    return streamStoredLabelsAfter(databaseId, previousLabel)
         .filter(status -> !isReleased(databaseId, status))
         .filter(exporter::isExported)
         .map(label -> exporter.exportLabel(databaseId, label));
@@ -151,6 +149,53 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   /** Writes a tombstone, because views at earlier indexes still read the label. */
   public void removeLabel(long databaseId, String label) {
     store.put(createLabelKey(databaseId, label), LabelStatus.getDefaultInstance());
+  }
+
+  /**
+   * Returns the stored labels above {@code previousLabel}, released ones too, lazily and in byte
+   * order.
+   */
+  public Stream<LabelStatus> streamStoredLabelsAfter(long databaseId, String previousLabel) {
+    ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
+    return store
+        .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
+        .filter(label -> !label.getLabel().isEmpty())
+        .map(this::addState);
+  }
+
+  /**
+   * Deletes {@code label} if a release of {@code database} includes it. Its transaction keeps only
+   * what makes its outcome final (S4), once none of its labels can be asked about.
+   */
+  public void purgeLabel(Database database, String label) {
+    ByteString key = createLabelKey(database.id(), label);
+    LabelStatus stored = store.find(key, LabelStatus.parser()).map(this::addState).orElse(null);
+    if (stored == null
+        || stored.getLabel().isEmpty()
+        || !includesLabel(database.labelReleases(), stored)) {
+      return;
+    }
+    store.delete(key);
+    TransactionStatus transaction = getTransaction(stored.getTxnId());
+    LabelStatus labelOfAllTables =
+        stored.toBuilder().addAllOtherTableIds(TransactionTables.listIds(transaction)).build();
+    if (transaction.getState() == TransactionState.VISIBLE
+        && !transaction.getFirstLabel().isEmpty()
+        && includesLabel(database.labelReleases(), labelOfAllTables)) {
+      store.replaceInAllViews(
+          createKey(TRANSACTION_KEY, transaction.getTxnId()),
+          transaction.toBuilder()
+              .setState(TransactionState.COMMITTED)
+              .clearPartitions()
+              .clearFirstLabel()
+              .clearTimeMillis()
+              .build());
+    }
+  }
+
+  /** Returns whether one of {@code releases} frees {@code label}. */
+  public boolean includesLabel(List<LabelRelease> releases, LabelStatus label) {
+    return releases.stream().anyMatch(release -> includesLabel(release, label));
   }
 
   /** Returns whether {@code release} exempts {@code label} because of its table. */
@@ -321,9 +366,7 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   private boolean isReleased(long databaseId, LabelStatus label) {
     Database database = image.catalog().databases().get(databaseId);
     return label.getLabel().isEmpty()
-        || (database != null
-            && database.labelReleases().stream()
-                .anyMatch(release -> includesLabel(release, label)));
+        || (database != null && includesLabel(database.labelReleases(), label));
   }
 
   private boolean includesLabel(LabelRelease release, LabelStatus label) {

@@ -30,7 +30,14 @@ import org.jspecify.annotations.Nullable;
 public final class VersionedStore {
   private static final int ENTRIES_PER_PAGE = 1_000;
 
-  private record Write(ByteString content, boolean keepsEarlierVersions) {}
+  private enum WriteMode {
+    APPEND,
+    OVERWRITE,
+    REPLACE_IN_ALL_VIEWS,
+    DELETE
+  }
+
+  private record Write(ByteString content, WriteMode mode) {}
 
   private final KeyValueStore store;
   private final long journalIndex;
@@ -45,21 +52,7 @@ public final class VersionedStore {
   /** Stores the buffered writes as those of the entry at {@code writeIndex}. */
   public void flush(long writeIndex) {
     Map<ByteString, ByteString> values = LinkedHashMap.newLinkedHashMap(bufferedWrites.size());
-    bufferedWrites.forEach(
-        (key, write) ->
-            values.put(
-                key,
-                HistoryValue.newBuilder()
-                    .addAllVersions(
-                        write.keepsEarlierVersions()
-                            ? getVisibleVersions(store.get(key))
-                            : List.of())
-                    .addVersions(
-                        HistoryValue.Version.newBuilder()
-                            .setJournalIndex(writeIndex)
-                            .setContent(write.content()))
-                    .build()
-                    .toByteString()));
+    bufferedWrites.forEach((key, write) -> values.put(key, encodeValue(key, write, writeIndex)));
     if (!values.isEmpty()) {
       store.putAll(values);
       bufferedWrites.clear();
@@ -85,14 +78,42 @@ public final class VersionedStore {
   }
 
   void put(ByteString key, MessageLite value) {
-    bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ true));
-    unhashedKeys.add(key);
+    bufferWrite(key, value.toByteString(), WriteMode.APPEND);
   }
 
   /** Like {@link #put}, without its read of the store. No earlier view may read {@code key}. */
   void overwrite(ByteString key, MessageLite value) {
-    bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ false));
+    bufferWrite(key, value.toByteString(), WriteMode.OVERWRITE);
+  }
+
+  /** Replaces every version of {@code key}, for earlier views too. */
+  void replaceInAllViews(ByteString key, MessageLite value) {
+    bufferWrite(key, value.toByteString(), WriteMode.REPLACE_IN_ALL_VIEWS);
+  }
+
+  /** Deletes {@code key}, for earlier views too. Until the flush it reads as an empty message. */
+  void delete(ByteString key) {
+    bufferWrite(key, ByteString.EMPTY, WriteMode.DELETE);
+  }
+
+  private void bufferWrite(ByteString key, ByteString content, WriteMode mode) {
+    bufferedWrites.put(key, new Write(content, mode));
     unhashedKeys.add(key);
+  }
+
+  private ByteString encodeValue(ByteString key, Write write, long writeIndex) {
+    if (write.mode() == WriteMode.DELETE) {
+      return ByteString.EMPTY;
+    }
+    return HistoryValue.newBuilder()
+        .addAllVersions(
+            write.mode() == WriteMode.APPEND ? getVisibleVersions(store.get(key)) : List.of())
+        .addVersions(
+            HistoryValue.Version.newBuilder()
+                .setJournalIndex(write.mode() == WriteMode.REPLACE_IN_ALL_VIEWS ? 0 : writeIndex)
+                .setContent(write.content()))
+        .build()
+        .toByteString();
   }
 
   <T> Optional<T> find(ByteString key, Parser<T> parser) {

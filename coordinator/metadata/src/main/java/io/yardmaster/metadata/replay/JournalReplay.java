@@ -163,6 +163,7 @@ public final class JournalReplay {
           new TransactionReplay(delta).discardLostRows(record.getDiscardLostRowsTxnId());
       case PARTITION_SIZES -> new PartitionReplay(delta).updateSizes(record.getPartitionSizes());
       case PURGE -> new RecycleReplay(delta).purgeExpired(record.getPurge());
+      case PURGE_LABELS -> new LabelReplay(delta).purgeLabels(record.getPurgeLabels());
       case IMPORT_STEP -> new ImportReplay(delta).applyStep(record.getImportStep());
       case NODE_CHECKED -> new NodeReplay(delta).markChecked(record.getNodeChecked());
       case RAISE_FEATURE_LEVEL ->

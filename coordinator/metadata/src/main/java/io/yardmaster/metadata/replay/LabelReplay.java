@@ -12,6 +12,7 @@ import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.PurgeLabels;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.metadata.proto.TableLineage;
@@ -101,7 +102,10 @@ record LabelReplay(MetadataDelta delta) {
     long remainingIndex = events.getIrreversibleRemovalIndex();
     for (RecycledObject object : delta.catalog.recycleBin().values()) {
       Partition partition = delta.partitions.get(object.getId());
-      if (partition != null && partition.tableId() == tableId && hasCommit(partition)) {
+      if (partition != null
+          && partition.tableId() == tableId
+          && hasCommit(partition)
+          && !partition.definition().hasStaging()) {
         remainingIndex = Math.max(remainingIndex, object.getDropIndex());
       }
     }
@@ -163,6 +167,26 @@ record LabelReplay(MetadataDelta delta) {
         delta.catalog.withDatabase(
             database.withLabelReleases(
                 Stream.concat(earlierReleases, Stream.of(release)).toList()));
+  }
+
+  void purgeLabels(PurgeLabels record) {
+    delta.toImage().requireFeature(Feature.LABEL_PURGE, "Purging released labels");
+    Database database = delta.catalog.databases().get(record.getDatabaseId());
+    if (database == null) {
+      return;
+    }
+    delta.writeTransactionStore(
+        transactionStore ->
+            record.getLabelsList().forEach(label -> transactionStore.purgeLabel(database, label)));
+    if (record.getFinishedReleaseIndex() != 0) {
+      delta.catalog =
+          delta.catalog.withDatabase(
+              database.withLabelReleases(
+                  database.labelReleases().stream()
+                      .filter(
+                          release -> release.getJournalIndex() > record.getFinishedReleaseIndex())
+                      .toList()));
+    }
   }
 
   private void releaseLabel(Database database, LabelStatus label, LabelRelease release) {

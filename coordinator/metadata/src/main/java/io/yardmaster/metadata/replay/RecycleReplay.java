@@ -118,10 +118,18 @@ record RecycleReplay(MetadataDelta delta) {
       case DATABASE -> new CatalogReplay(delta).linkDatabase(getDatabase(id), name);
       case TABLE -> delta.catalog = delta.catalog.linkTable(getTable(id).withName(name));
       case PARTITION, UNRECOGNIZED -> {
-        recoverPartition(delta.getPartition(id), name);
-        new LabelReplay(delta)
-            .recordRecovery(
-                command.getParentId(), requireNonNull(catalog.recycleBin().get(id)).getDropIndex());
+        Partition partition = delta.getPartition(id);
+        if (partition.definition().hasStaging()
+            && delta.toImage().supports(Feature.RECYCLED_TEMPORARY_PARTITIONS)) {
+          // It displaces no regular partition, and returns no rows to queries.
+          new PartitionReplay(delta).linkPartition(partition, name);
+        } else {
+          recoverPartition(partition, name);
+          new LabelReplay(delta)
+              .recordRecovery(
+                  command.getParentId(),
+                  requireNonNull(catalog.recycleBin().get(id)).getDropIndex());
+        }
       }
     }
   }

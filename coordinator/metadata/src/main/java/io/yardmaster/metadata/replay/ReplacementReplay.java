@@ -41,7 +41,12 @@ record ReplacementReplay(MetadataDelta delta) {
         if (!command.getForce()) {
           requireNoPrecommit("drop a partition of", partition);
         }
-        new RecycleReplay(delta).dropPartition(partition, /* force= */ true);
+        boolean isRecycled =
+            !command.getForce()
+                && partition.definition().getStaging().getArea().isEmpty()
+                && partition.committedVersion() > Partition.INITIAL_VERSION
+                && delta.toImage().supports(Feature.RECYCLED_TEMPORARY_PARTITIONS);
+        new RecycleReplay(delta).dropPartition(partition, /* force= */ !isRecycled);
       }
     }
   }

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TransactionTables;
+import io.yardmaster.metadata.WriteSummary;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Commit;
@@ -21,6 +22,7 @@ import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.ResolvedName;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -29,6 +31,7 @@ import io.yardmaster.metadata.proto.Visible;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Decides commits (S4), aborts (S5) and visibility (S6). */
 record TransactionReplay(MetadataDelta delta) {
@@ -69,6 +72,7 @@ record TransactionReplay(MetadataDelta delta) {
       return toOutcome(shared, List.of());
     }
     new SumBoundReplay(delta).addBounds(commit);
+    recordLoadStart(commit);
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
@@ -152,6 +156,13 @@ record TransactionReplay(MetadataDelta delta) {
           load = load.withUpdateTime(delta.timeMillis);
         }
         Partition visible = partition.withNextVersionVisible(write, load);
+        if (delta.toImage().supports(Feature.LOAD_INDEXES)) {
+          visible =
+              visible.withWrites(
+                  visible
+                      .writes()
+                      .withLoadIndexes(visible.writes().firstLoadIndex(), delta.journalIndex));
+        }
         delta.putPartition(visible);
         if (PrecommitRedoLogs.isRedoLog(partition)) {
           continue; // No query reads it.
@@ -169,6 +180,29 @@ record TransactionReplay(MetadataDelta delta) {
     }
     delta.removeTransaction(txnId);
     new PrecommitRedoLogReplay(delta).purgeRedoLog(txnId);
+  }
+
+  /** A statement that copies rows reads them at the index at which it resolves the table's name. */
+  private void recordLoadStart(Commit commit) {
+    if (!delta.toImage().supports(Feature.LOAD_INDEXES)) {
+      return;
+    }
+    long startIndex =
+        LongStream.concat(
+                commit.getLabelsList().stream().mapToLong(LoadLabel::getResolutionIndex),
+                commit.getResolvedNamesList().stream().mapToLong(ResolvedName::getResolutionIndex))
+            .filter(index -> index > 0)
+            .reduce(delta.journalIndex, Math::min);
+    for (PartitionWrite write : commit.getPartitionsList()) {
+      Partition partition = delta.getPartition(write.getPartitionId());
+      WriteSummary writes = partition.writes();
+      if (startIndex < writes.firstLoadIndex()
+          || (writes.firstLoadIndex() == 0
+              && partition.committedVersion() == Partition.INITIAL_VERSION)) {
+        delta.putPartition(
+            partition.withWrites(writes.withLoadIndexes(startIndex, writes.lastLoadIndex())));
+      }
+    }
   }
 
   private TransactionStatus markPrecommitted(TransactionStatus previous, Commit commit) {

@@ -184,7 +184,9 @@ public final class ImageDecoder {
         new WriteSummary(
             entry.getSumBound(),
             entry.getLastDeletionIndex(),
-            List.copyOf(entry.getRetainedPredicatesList())));
+            List.copyOf(entry.getRetainedPredicatesList()),
+            entry.getFirstLoadIndex(),
+            entry.getLastLoadIndex()));
   }
 
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {

@@ -148,6 +148,8 @@ public final class ImageEncoder {
             .setVisibleVersion(partition.visibleVersion())
             .setSumBound(partition.writes().sumBound())
             .setLastDeletionIndex(partition.writes().lastDeletionIndex())
+            .setFirstLoadIndex(partition.writes().firstLoadIndex())
+            .setLastLoadIndex(partition.writes().lastLoadIndex())
             .addAllRetainedPredicates(partition.writes().retainedPredicates())
             .setRowCount(partition.statistics().loadedRowCount())
             .setMergedRowCount(partition.statistics().mergedRowCount())

@@ -50,9 +50,8 @@ public final class AlterTableStatement {
 
   public void applyChanges(SqlTextParser parser) {
     if (!statement.tableChange().isEmpty()) {
-      // New partitions and names are decoded first, so that a malformed one changes nothing.
-      List<Runnable> changes = statement.tableChange().stream().map(this::decodeChange).toList();
-      batch.applyClauses(changes);
+      statement.tableChange().forEach(this::addChange);
+      batch.executeCommands();
       return;
     }
     DefinitionEditor editor =
@@ -95,27 +94,22 @@ public final class AlterTableStatement {
     }
   }
 
-  private Runnable decodeChange(TableChangeContext change) {
-    return switch (change) {
-      case AddPartitionsContext add -> {
-        List<PartitionDefinition> partitions =
-            new PartitionDecoder(table.definition()).decodeAddition(add);
-        yield () -> addPartitions(add, partitions);
-      }
-      case DropPartitionContext drop -> () -> dropPartition(drop);
-      case RenamePartitionContext rename -> {
-        String newName = TableName.checkNewName(decodeIdentifier(rename.newName));
-        yield () -> renamePartition(decodeIdentifier(rename.name), newName);
-      }
-      case SqlParser.DropTemporaryPartitionContext drop -> () -> dropTemporaryPartition(drop);
-      case SqlParser.ReplacePartitionsContext replace -> () -> replacePartitions(replace);
-      case RenameTableContext rename -> {
-        String newName = TableName.checkNewName(decodeIdentifier(rename.identifier()));
-        yield () -> renameTable(newName);
-      }
-      case ToggleIndexesContext _ -> () -> {}; // Dumps have it, and there is no secondary index.
-      default -> () -> replaceTable((ReplaceTableContext) change);
-    };
+  private void addChange(TableChangeContext change) {
+    switch (change) {
+      case AddPartitionsContext add ->
+          addPartitions(add, new PartitionDecoder(table.definition()).decodeAddition(add));
+      case DropPartitionContext drop -> dropPartition(drop);
+      case RenamePartitionContext rename ->
+          renamePartition(
+              decodeIdentifier(rename.name),
+              TableName.checkNewName(decodeIdentifier(rename.newName)));
+      case SqlParser.DropTemporaryPartitionContext drop -> dropTemporaryPartition(drop);
+      case SqlParser.ReplacePartitionsContext replace -> replacePartitions(replace);
+      case RenameTableContext rename ->
+          renameTable(TableName.checkNewName(decodeIdentifier(rename.identifier())));
+      case ToggleIndexesContext _ -> {} // Dumps have it, and there is no secondary index.
+      default -> replaceTable((ReplaceTableContext) change);
+    }
   }
 
   private void addCommand(Command.Builder command, List<String> partitionNames) {
@@ -126,8 +120,8 @@ public final class AlterTableStatement {
   private void addPartitions(AddPartitionsContext change, List<PartitionDefinition> definitions) {
     List<PartitionDefinition> partitions = definitions;
     if (change.temporary != null) {
-      batch.flushBeforeTemporaryAddition(definitions);
-      partitions = getTemporaryPartitions().definePartitions(definitions);
+      partitions =
+          getTemporaryPartitions().definePartitions(definitions, batch.listInstalledPartitionIds());
     }
     addCommand(
         Command.newBuilder()
@@ -142,7 +136,7 @@ public final class AlterTableStatement {
   }
 
   private TemporaryPartitions getTemporaryPartitions() {
-    return new TemporaryPartitions(context, context.getImage().catalog().getTable(table.id()));
+    return new TemporaryPartitions(context, table);
   }
 
   private void dropPartition(DropPartitionContext change) {
@@ -160,7 +154,7 @@ public final class AlterTableStatement {
 
   private void dropTemporaryPartition(SqlParser.DropTemporaryPartitionContext change) {
     List<String> partitionNames = List.of(decodeIdentifier(change.identifier()));
-    batch.flushIfChanged(partitionNames);
+    batch.requireUnchanged(partitionNames);
     boolean ifExists = change.ifExists() != null;
     List<Command.Builder> commands = new ArrayList<>();
     Errors.ignoreErrorsIf(
@@ -173,7 +167,7 @@ public final class AlterTableStatement {
   private void replacePartitions(SqlParser.ReplacePartitionsContext change) {
     List<String> partitionNames = new ArrayList<>(Clauses.decodePartitionNames(change.replaced));
     partitionNames.addAll(Clauses.decodePartitionNames(change.replacements));
-    batch.flushIfChanged(partitionNames);
+    batch.requireUnchanged(partitionNames);
     addCommand(getTemporaryPartitions().decodeReplacement(change), partitionNames);
   }
 
@@ -205,6 +199,7 @@ public final class AlterTableStatement {
     checkValid(!otherName.equals(name), "Cannot replace table '%s' with itself", name);
     Map<String, String> properties = Clauses.decodeProperties(change.propertiesClause());
     boolean dropsTable = !Clauses.removeFlag(properties, "swap", true);
+    boolean discardsLoads = Clauses.removeFlag(properties, "discard_concurrent_loads", false);
     Clauses.refuseProperties(properties);
     if (dropsTable) {
       context.checkPrivilege(Privilege.DROP_PRIV, name);
@@ -213,6 +208,7 @@ public final class AlterTableStatement {
     addCommand(
         Command.newBuilder()
             .addResolvedTables(otherName.toResolvedTable(otherId))
+            .setDiscardsLoads(discardsLoads)
             .setSwapTables(
                 Command.SwapTables.newBuilder()
                     .setTableId(table.id())

@@ -2,107 +2,80 @@ package io.yardmaster.statement.command;
 
 import static io.yardmaster.statement.support.Errors.createError;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.ConditionalCommands;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.statement.session.StatementContext;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Sends the commands of the clauses of an ALTER TABLE as one request, which the master applies
- * entirely or not at all. A clause that is resolved against a snapshot flushes the commands that it
- * depends on. Without {@link Feature#COMMAND_STEPS}, each command is a request.
+ * entirely or not at all.
  */
 final class ClauseBatch {
-  /** All commits wait while the master previews a request. */
+  /** The master does nothing else while it previews a request. */
   private static final int MAX_STEP_COUNT = 500;
 
-  private record Step(int clauseNumber, Command command) {}
-
   private final StatementContext context;
-  private final List<Step> pendingSteps = new ArrayList<>();
-  private final Set<String> pendingPartitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-  private int clauseNumber;
-  private int appliedClauseCount;
+  private final List<Command> steps = new ArrayList<>();
+  private final Set<String> changedPartitionNames = new HashSet<>();
 
   ClauseBatch(StatementContext context) {
     this.context = context;
   }
 
-  /** Runs {@code clauses}, each of which adds at most one command, and executes the commands. */
-  void applyClauses(List<Runnable> clauses) {
-    try {
-      for (Runnable clause : clauses) {
-        clauseNumber++;
-        clause.run();
-      }
-      flushSteps();
-    } catch (YardmasterException e) {
-      if (appliedClauseCount == 0) {
-        throw e;
-      }
-      // The original code could tell the client that it may repeat the statement.
-      throw createError(
-          e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? e.getCode() : ErrorCode.INVALID_ARGUMENT,
-          "Clauses 1 to %d were applied, and must not be repeated. A later one failed: %s",
-          appliedClauseCount,
-          e.getMessage());
-    }
-  }
-
   void addCommand(Command command, List<String> partitionNames) {
-    pendingSteps.add(new Step(clauseNumber, command));
-    pendingPartitionNames.addAll(partitionNames);
-    if (pendingSteps.size() == MAX_STEP_COUNT) {
-      flushSteps();
-    }
+    steps.add(command);
+    changedPartitionNames.addAll(partitionNames);
   }
 
-  /** Makes the statement's snapshot current for {@code partitionNames}. */
-  void flushIfChanged(List<String> partitionNames) {
-    if (partitionNames.stream().anyMatch(pendingPartitionNames::contains)) {
-      flushSteps();
-    }
-  }
-
-  /** Base versions depend on the regular partitions, and an implied lower bound on all. */
-  void flushBeforeTemporaryAddition(List<PartitionDefinition> definitions) {
-    if (definitions.stream()
-            .anyMatch(
-                definition -> definition.getListKeysCount() == 0 && !definition.hasLowerBound())
-        || pendingSteps.stream()
-            .map(Step::command)
-            .anyMatch(ClauseBatch::changesRegularPartitions)) {
-      flushSteps();
-    }
-  }
-
-  private static boolean changesRegularPartitions(Command command) {
-    return command.hasDropPartitions()
-        || command.hasReplacePartitions()
-        || !command.getAddPartitions().getPartitionsList().stream()
-            .allMatch(PartitionDefinition::hasStaging);
-  }
-
-  private void flushSteps() {
-    if (pendingSteps.size() > 1) {
-      context.executeCommand(
-          Command.newBuilder().addAllSteps(pendingSteps.stream().map(Step::command).toList()));
-      appliedClauseCount = pendingSteps.getLast().clauseNumber();
-    } else {
-      for (Step step : pendingSteps) {
-        executeCommand(step.command());
-        appliedClauseCount = step.clauseNumber();
+  /**
+   * Refuses a clause that resolves {@code partitionNames} in the snapshot, if that is outdated for
+   * one.
+   */
+  void requireUnchanged(List<String> partitionNames) {
+    for (String name : partitionNames) {
+      if (changedPartitionNames.contains(name)) {
+        throw createError(
+            ErrorCode.NOT_SUPPORTED,
+            "Nothing was changed: an earlier clause changes partition '%s', so REPLACE PARTITION or DROP TEMPORARY PARTITION of it needs a statement of its own",
+            name);
       }
     }
-    pendingSteps.clear();
-    pendingPartitionNames.clear();
+  }
+
+  /** Returns the temporary partitions that the commands so far make regular ones. */
+  List<Long> listInstalledPartitionIds() {
+    return steps.stream()
+        .flatMap(step -> step.getReplacePartitions().getAdditionsList().stream())
+        .map(Command.ReplacePartitions.Addition::getPartitionId)
+        .toList();
+  }
+
+  /**
+   * The statements of SHOW CREATE TABLE need several requests, but can be repeated after a failure.
+   */
+  void executeCommands() {
+    if (steps.size() > MAX_STEP_COUNT
+        && !steps.stream().allMatch(step -> step.hasAddPartitions() && step.getConditional())) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Nothing was changed: the statement has %d clauses, and the limit is %d unless each is ADD PARTITION IF NOT EXISTS",
+          steps.size(),
+          MAX_STEP_COUNT);
+    }
+    for (List<Command> request : Lists.partition(steps, MAX_STEP_COUNT)) {
+      if (request.size() == 1) {
+        executeCommand(request.getFirst());
+      } else {
+        context.executeCommand(Command.newBuilder().addAllSteps(request));
+      }
+    }
     context.discardImage();
   }
 

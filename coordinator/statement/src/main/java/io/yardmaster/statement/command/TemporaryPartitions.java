@@ -3,6 +3,9 @@ package io.yardmaster.statement.command;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
@@ -15,7 +18,6 @@ import io.yardmaster.sql.grammar.SqlParser.DropTemporaryPartitionContext;
 import io.yardmaster.sql.grammar.SqlParser.ReplacePartitionsContext;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,27 +28,26 @@ record TemporaryPartitions(StatementContext context, Table table) {
 
   /**
    * Records the versions from which the user starts, so that a replacement can detect later loads.
+   * Earlier clauses of the statement make {@code installedIds} regular partitions.
    */
-  List<PartitionDefinition> definePartitions(List<PartitionDefinition> definitions) {
-    Staging staging = captureBaseVersions();
-    List<PartitionDefinition> results = new ArrayList<>();
-    for (PartitionDefinition definition : definitions) {
-      PartitionDefinition temporary = definition.toBuilder().setStaging(staging).build();
-      if (temporary.getListKeysCount() == 0) {
-        temporary = table.partitions().resolveLowerBound(temporary);
-      }
-      results.add(temporary);
-    }
-    return results;
+  List<PartitionDefinition> definePartitions(
+      List<PartitionDefinition> definitions, List<Long> installedIds) {
+    Staging staging = captureBaseVersions(installedIds);
+    return definitions.stream()
+        .map(definition -> definition.toBuilder().setStaging(staging).build())
+        .toList();
   }
 
   /** Covers all partitions, because without {@code strict_range} any of them can be replaced. */
-  private Staging captureBaseVersions() {
+  private Staging captureBaseVersions(List<Long> installedIds) {
     Staging.Builder staging = Staging.newBuilder();
-    for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
-      Partition partition = context.getImage().getPartition(entry.id());
+    for (long partitionId :
+        Iterables.concat(
+            Lists.transform(table.partitions().getEntries(), PartitionIndex.Entry::id),
+            installedIds)) {
+      Partition partition = context.getImage().getPartition(partitionId);
       if (!partition.isEmpty()) {
-        staging.putBaseVersions(entry.id(), partition.visibleVersion());
+        staging.putBaseVersions(partitionId, partition.visibleVersion());
       }
     }
     return staging.build();
@@ -55,6 +56,16 @@ record TemporaryPartitions(StatementContext context, Table table) {
   Command.Builder decodeDrop(DropTemporaryPartitionContext clause) {
     PartitionIndex.Entry entry =
         selectPartitions(List.of(decodeIdentifier(clause.identifier()))).getFirst();
+    if (clause.force == null
+        && context.getImage().getPartition(entry.id()).committedVersion()
+            > Partition.INITIAL_VERSION) {
+      context
+          .getImage()
+          .requireFeature(
+              Feature.RECYCLED_TEMPORARY_PARTITIONS,
+              "Add FORCE to purge the rows of temporary partition '%s'. Keeping them in the recycle bin"
+                  .formatted(entry.name()));
+    }
     return Command.newBuilder()
         .setDropTemporaryPartitions(
             Command.DropTemporaryPartitions.newBuilder()

@@ -245,7 +245,7 @@ public final class DefinitionEditor {
         || modified.getDatetimePrecision() < current.getDatetimePrecision()) {
       throw createError(
           ErrorCode.NOT_SUPPORTED,
-          "MODIFY COLUMN '%s' is supported only to widen a string or a DATETIME precision, or to change the comment; the rest must stay %s. Storage nodes cannot convert stored values: copy the rows to a new table, and use ALTER TABLE ... REPLACE WITH TABLE",
+          "MODIFY COLUMN '%s' is supported only to widen a string or a DATETIME precision, or to change the comment; the rest must stay %s. Storage nodes cannot convert stored values: pause the loads, copy the rows to a new table with INSERT ... SELECT, and use ALTER TABLE ... REPLACE WITH TABLE, which fails if a load was missed",
           current.getName(),
           TablePrinter.formatColumn(current));
     }
