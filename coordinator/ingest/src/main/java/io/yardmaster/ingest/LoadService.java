@@ -204,7 +204,6 @@ public final class LoadService {
         .setLabel(request.label())
         .setAttemptId(random.nextLong())
         .setResolutionIndex(resolution.journalIndex())
-        .setResolutionFeatureLevel(resolution.featureLevel())
         .setDatabaseName(resolution.databaseName())
         .setTableName(request.table().name())
         .setTableReplaceIndex(request.table().events().getReplaceIndex())

@@ -60,7 +60,7 @@ class DiscardedLoadTest extends ActiveMasterTestBase {
 
     assertThat(swapTables(liveId, stagingId).getErrorMessage()).isEmpty();
     assumeTrue(featureLevel == 4, "Level 3 cannot tell whether a load preceded the swap");
-assertThat(swapTables(stagingId, liveId).getErrorMessage()).isEmpty();
+    assertThat(swapTables(stagingId, liveId).getErrorMessage()).isEmpty();
   }
 
   @Test

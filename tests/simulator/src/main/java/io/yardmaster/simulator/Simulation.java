@@ -16,6 +16,7 @@ import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.Violation;
 import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.EmptyTierAdoption;
+import io.yardmaster.simulator.workload.JobWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final DashboardWorkload dashboards;
+  private final JobWorkload jobs;
   private final ClusterInspector inspector;
 
   /**
@@ -62,6 +64,7 @@ public final class Simulation {
     cluster = new SimulatedCluster(scheduler, scenario, deltaDefect);
     workload = new Workload(scheduler, scenario, cluster);
     dashboards = new DashboardWorkload(scheduler, cluster);
+    jobs = new JobWorkload(scheduler, cluster);
     inspector = new ClusterInspector(cluster);
   }
 
@@ -115,6 +118,9 @@ public final class Simulation {
     workload.startTraffic(
         scenario.requestInterval(), scheduler.drawElement(List.of(0.0, 0.03, 0.15)));
     dashboards.startTraffic(scenario.requestInterval());
+    if (scheduler.drawBoolean(0.5)) {
+      jobs.startTraffic(scenario.requestInterval().multipliedBy(2));
+    }
     faults.startFaults();
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
@@ -129,6 +135,7 @@ public final class Simulation {
     faults.stopFaults();
     workload.startTraffic(REPAIR_REQUEST_INTERVAL, 0);
     dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
+    jobs.stopTraffic();
 
     MetadataImage target = cluster.getCommittedImage();
     runUntilResolved(() -> inspector.findUnrepairedTablet(target));
@@ -181,7 +188,10 @@ public final class Simulation {
   }
 
   private Optional<String> findUnansweredRequest() {
-    return workload.findUnansweredRequest().or(dashboards::findUnansweredRequest);
+    return workload
+        .findUnansweredRequest()
+        .or(dashboards::findUnansweredRequest)
+        .or(jobs::findUnansweredRequest);
   }
 
   private void runUntilResolved(Supplier<Optional<String>> problemFinder) {

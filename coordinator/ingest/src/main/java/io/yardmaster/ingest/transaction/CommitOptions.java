@@ -13,7 +13,7 @@ import java.util.List;
  * @param readVersions it is refused if one of these partitions has a later version (S4)
  * @param keysReadIndex unless 0, it is refused if its partitions have a deletion that was not
  *     visible at this journal index
- * @param storedSumBound see {@code MasterChecks.stored_sum_bound}; 0 if no sums were read
+ * @param storedSumBound see {@code Commit.stored_sum_bound}; 0 if no sums were read
  * @param knownPartitionIds see {@code MasterChecks.known_partition_ids}
  */
 public record CommitOptions(

@@ -7,7 +7,6 @@ import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.metadata.Catalog;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.Abort;
@@ -130,7 +129,7 @@ public final class TransactionManager {
   /** Lets a committed transaction become visible without the rowsets that no replica holds. */
   public void discardLostRows(
       long txnId, Runnable onSuccess, Consumer<YardmasterException> onFailure) {
-    masterContext.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
+
     TransactionStatus status = masterContext.getTransactionStore().getTransaction(txnId);
     Consumer<String> refuseRequest =
         reason ->

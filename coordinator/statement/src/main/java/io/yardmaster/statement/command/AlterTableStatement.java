@@ -4,7 +4,6 @@ import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -72,7 +71,10 @@ public final class AlterTableStatement {
       editor.dropIndex(decodeIdentifier(statement.index), statement.ifExists() != null);
     }
     if (editor.getDefinition().getColumnsList().stream().anyMatch(Tables::hasAddedTime)) {
-      checkAddedTimeIsExportable();
+      // Version 1 of the manifest has only one default for each column.
+      context
+          .getImage()
+          .requireFinalCutOver("Adding a column with the current time as its default");
     }
     context.executeCommand(
         Command.newBuilder()
@@ -82,16 +84,6 @@ public final class AlterTableStatement {
                     .setTableId(table.id())
                     .setExpectedDefinition(table.definition())
                     .setDefinition(editor.getDefinition())));
-  }
-
-  /** Version 1 of the manifest has only one default for each column. */
-  private void checkAddedTimeIsExportable() {
-
-    if (!context.getImage().isCutOverFinal()) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "Adding a column with the current time as its default needs ALTER SYSTEM FINALIZE CUTOVER first");
-    }
   }
 
   private void addChange(TableChangeContext change) {

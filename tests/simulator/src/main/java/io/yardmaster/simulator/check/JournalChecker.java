@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class JournalChecker {
   private final Scheduler scheduler;
   private final NodeEvidence evidence;
+  private final PreconditionChecker preconditions;
   private final MemoryStore store = new MemoryStore();
 
   /** The latest outcome of each transaction, which never says VISIBLE. */
@@ -58,6 +59,7 @@ final class JournalChecker {
   JournalChecker(Scheduler scheduler, NodeEvidence evidence) {
     this.scheduler = scheduler;
     this.evidence = evidence;
+    preconditions = new PreconditionChecker(scheduler);
   }
 
   MetadataImage getImage() {
@@ -110,6 +112,7 @@ final class JournalChecker {
           record,
           outcome);
       checkReversibleCutOver(before, record);
+      preconditions.checkFeatureLevel(before, record.getCommit());
       checkVisibleVersions(before);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
@@ -215,6 +218,9 @@ final class JournalChecker {
         status.getState() == TransactionState.VISIBLE
             ? TransactionState.COMMITTED
             : status.getState();
+    if (state == previousState || state == TransactionState.ABORTED) {
+      preconditions.checkNoEffect(before, image, record.getCommit());
+    }
     if (state == previousState) {
       return;
     }
@@ -234,6 +240,11 @@ final class JournalChecker {
       scheduler.incrementCounter("transaction aborted: " + status.getAbortCause());
     } else if (record.hasCommit()) {
       checkCommit(before, record.getCommit());
+      preconditions.checkAcceptedCommit(
+          before,
+          image,
+          record.getCommit(),
+          getDecision(record.getCommit().getPredecessorTxnId()).getState());
     }
   }
 

@@ -17,6 +17,7 @@ public enum Rule {
   S10,
   S13,
   S14,
+  S15,
   UPSERT_ORDER,
   REPLAY,
   CONVERGENCE,

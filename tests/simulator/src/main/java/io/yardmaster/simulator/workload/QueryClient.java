@@ -60,6 +60,17 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
 
   private CompletableFuture<QueryRows> scanTable(
       CoordinatorHost.Services services, MetadataImage image, Table table) {
+    Set<Long> partitionIds =
+        table.partitions().getEntries().stream()
+            .map(PartitionIndex.Entry::id)
+            .collect(Collectors.toSet());
+    return scanValues(services, image, table, pruner)
+        .thenApply(values -> new QueryRows(partitionIds, values));
+  }
+
+  /** Returns the value column of all rows of {@code table}. */
+  static CompletableFuture<long[]> scanValues(
+      CoordinatorHost.Services services, MetadataImage image, Table table, ScanPruner pruner) {
     List<Column> columns = table.toStorageSchema().getColumnsList();
     PlanNode scanNode =
         PlanNode.newBuilder().setScan(PlanNode.Scan.newBuilder().addAllColumns(columns)).build();
@@ -85,13 +96,8 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
                     /* memoryLimitBytes= */ 0,
                     /* extraFragmentsAllowed= */ true,
                     new ReplicaFailures()));
-    Set<Long> partitionIds =
-        table.partitions().getEntries().stream()
-            .map(PartitionIndex.Entry::id)
-            .collect(Collectors.toSet());
     return readValues(output, LongStream.builder(), services.clientLoop())
-        .whenComplete((_, _) -> output.close())
-        .thenApply(values -> new QueryRows(partitionIds, values));
+        .whenComplete((_, _) -> output.close());
   }
 
   private static CompletableFuture<long[]> readValues(
