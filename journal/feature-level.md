@@ -24,7 +24,7 @@ simply be raised either. Nearly every fix after 0.1.0 needs a new field or a new
 - **A defect in replay stops the member, from level 2 on.** At level 1 it stays a rejection, because old journals may hold such
   records. Stopping is dangerous too: replay is deterministic, so one bad statement would stop every member, at every restart.
   The master therefore replays each command and import step on a copy before it journals it, and fails the statement instead.
-  Commits are not tried first: they carry no user-defined structure, and they are the hot path.
+  Commits are tried first too, since they carry [preconditions and job updates](commit-record.md).
 - **The member check runs twice,** on the statement's coordinator and on the master. A master of 0.1.0 would answer the unknown
   request with a misleading error.
 - **A joining member is checked too.** The first version relied on 0.1.0 halting at the first entry of format 2. But Raft adds a

@@ -18,6 +18,7 @@ Comments and journal entries cite these by number.
 | S12 | Queues, buffers and caches are bounded, and overload is refused early. No request stops a coordinator or a node. |
 | S13 | A cached answer equals a scan at the query's version. Deltas apply only without a gap, and no load waits for them. |
 | S14 | A new record, field or peer call is used only once the journaled feature level allows it. A member that cannot replay a record stops. |
+| S15 | A job's progress and its effect are in one record. Killing, pausing or repeating its runner changes no answer. |
 
 | Goal | |
 |---|---|

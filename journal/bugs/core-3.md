@@ -5,6 +5,6 @@
 - **Cause.** Replay refuses `Visible` if a layout has changed since the evidence was counted. The master used the index at which
   the publication began, and replica changes were always in flight.
 - **Fix.** `Publication` counts its majorities again in each newer image, without the confirmations of restarted nodes.
-  `ReplicaChangeGate` lets `Visible` wait for the table's changes in flight, and later changes for it. Replay is unchanged.
+  `CommitGate` lets `Visible` wait for the table's changes in flight, and later changes for it. Replay is unchanged.
 - **Cost.** During moves, a load can wait for one more journal write.
 - **Test.** `PersistentFaultTest.publishesEachLoadOnceWhileManyReplicasMove`.

@@ -9,9 +9,11 @@
   not know such a request, so it needs level 3.
 - **Caused by the fix,** and found by its independent tester (a model). Steps did not wait for the first heartbeats after a failover; now they do.
   Two partitions that one statement drops under one name have no order, so `RECOVER` chose the wrong one. It now asks for the id.
-- **Cost.** All commits wait for two journal round trips during a statement with several such clauses, and for its preview.
+- **Cost.** The table's commits (at level 3, all) wait for two journal round trips during a statement with several such clauses, and for its preview.
   That took 9 to 12 s for 9,000 clauses on a busy machine, so a request has at most 500. What a clause purges does not yet count as free for the limits of a later one.
 - **Test.** `replacement.test`, `CommandPreconditionTest`.
-- **Remains.** Commands for temporary partitions carry ids and versions, which do not exist before an earlier clause has been replayed. A clause
-  that depends on one therefore starts a second request, as every clause does below level 3. The error then names the applied clauses, with a
-  code that clients do not retry. The tests of `PartialAlterTest` are expected to fail.
+- **Second fix.** A clause on temporary partitions that depended on an earlier one still started a second request, because its command carries ids that
+  replay assigns. `ADD TEMPORARY PARTITION` turned out not to need that: replay derives its lower bound, and its base versions can name the partitions that
+  earlier clauses install. `REPLACE PARTITION` or `DROP TEMPORARY PARTITION` of a changed name is now refused before anything is applied, as are over 500 clauses.
+- **Remains.** `SHOW CREATE TABLE` prints up to 4,096 `ADD PARTITION IF NOT EXISTS` in one statement. Such a statement is still applied 500 clauses at a time.
+  It removes nothing and can be repeated.

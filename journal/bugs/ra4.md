@@ -6,7 +6,7 @@ FORCE`, a second phase got `VISIBLE` with half of its rows.
 **Cause.** The second phase skipped purged partitions.
 
 **Fix.** After a forced command, and at the start of a term, the master aborts each pre-commit that has lost a partition. Second
-phases wait behind `CommitBarrier` until then. At level 1 the master also refuses a plain DROP, as replay does from level 2.
+phases wait behind `CommitGate` until then. At level 1 the master also refuses a plain DROP, as replay does from level 2.
 
 **Cost.** The sender must repeat the rows of the other partitions. A Flink job fails until it is restarted as docs/connectors.md
 describes; those steps come from the connector's source, and were not run.

@@ -12,7 +12,7 @@ its table has been swapped.
 **Test.** `CatalogChangeRaceTest.swapUnderNewNameConflictsWithEarlierLoads`.
 
 **Second fix.** The new name could still be reassigned by two more renames, or by a swap at level 1, which leave no record. The master now keeps the
-names that tables and databases gave up (`FormerNames`), and refuses a load if another table has a name that its own had during the load.
+names that tables and databases gave up (`TableNameCheck`; from level 4 they are journaled), and refuses a load if another table has a name that its own had during the load.
 That state is soft, so a load that spans both a RENAME and a failover fails. Tests: `loadFollowsRenamesUntilAnotherTableTakesIntermediateName`,
 `swapUnderNewNameAbortsLoadAtLevelOne` and `abortsLoadIfAnotherDatabaseTakesIntermediateName`.
 

@@ -6,7 +6,7 @@ TABLE`, and the named table lacked its rows.
 **Cause.** Replay checked only that the table id was live.
 
 **Fix.** Each label carries the names that its write resolved. The master aborts a commit whose name refers to another table, and
-refuses DDL that gives a pre-commit's name away (`CatalogConflicts`). `CommitBarrier` keeps such DDL and commits from being in
+refuses DDL that gives a pre-commit's name away (`CatalogConflicts`). `CommitGate` keeps such DDL and commits from being in
 flight together, so this holds at every feature level. Level 3 stores the name with the pre-commit; without it, a plain RENAME is
 refused too.
 

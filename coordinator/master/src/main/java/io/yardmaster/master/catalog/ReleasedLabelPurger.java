@@ -27,9 +27,9 @@ public final class ReleasedLabelPurger {
   /**
    * With the pause after each page, this keeps the journal and the background thread mostly free.
    */
-  private static final int LABELS_PER_PAGE = 500;
+  private static final int LABELS_PER_PAGE = 100;
 
-  private static final Duration PAGE_PAUSE = Duration.ofMillis(50);
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(20);
 
   /** {@code lastLabel} is null in the last page of a database. */
   private record Page(List<String> releasedLabels, @Nullable String lastLabel) {}
