@@ -9,7 +9,7 @@ import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
-import java.util.Objects;
+import java.util.OptionalLong;
 
 /** Creates, updates and removes jobs. An update is a compare-and-set (S15). */
 record JobReplay(MetadataDelta delta) {
@@ -172,22 +172,31 @@ record JobReplay(MetadataDelta delta) {
   }
 
   private static void applyOffset(JobUpdate.OffsetUpdate update, Job.Builder job) {
-    Long offset = job.getSourceOffsetsMap().get(update.getSource());
-    Long expectedOffset =
-        update.hasExpectedOffset() ? Long.valueOf(update.getExpectedOffset()) : null;
+    OptionalLong offset =
+        job.containsSourceOffsets(update.getSource())
+            ? OptionalLong.of(job.getSourceOffsetsOrThrow(update.getSource()))
+            : OptionalLong.empty();
+    OptionalLong expectedOffset =
+        update.hasExpectedOffset()
+            ? OptionalLong.of(update.getExpectedOffset())
+            : OptionalLong.empty();
     require(
-        Objects.equals(offset, expectedOffset),
+        offset.equals(expectedOffset),
         ErrorCode.CONFLICT,
         "source='%s' of jobId=%d has offset=%s, expected %s",
         update.getSource(),
         job.getId(),
-        offset,
-        expectedOffset);
+        formatOffset(offset),
+        formatOffset(expectedOffset));
     if (update.hasOffset()) {
       job.putSourceOffsets(update.getSource(), update.getOffset());
     } else {
       job.removeSourceOffsets(update.getSource());
     }
+  }
+
+  private static String formatOffset(OptionalLong offset) {
+    return offset.isPresent() ? Long.toString(offset.getAsLong()) : "none";
   }
 
   private Job getJob(long jobId) {
