@@ -16,8 +16,8 @@ The lists for the fields prune partitions, and give the three-valued answer for 
 element, and so does an element that has a NULL or a column. The constants are evaluated while planning, so such a plan is cached only for the same values.
 
 An independent tester (a model) measured 3 s for 500 pairs, 19 s for 2,000 and over 25 s for 5,000, over 300,000 rows on three cores. Afterwards,
-on a shared machine with a load average of 140, the three lists took 1.0 to 4.4 s (cold), 1.0 to 1.3 s and 0.9 to 1.6 s. The old release took 8.3 s
-for 500 pairs at the same time. `concat(id,'/',hub) IN (...)` of 5,000 took 0.1 to 1.1 s; the remaining gap was not profiled.
+on a shared machine with a load average of 140, the three lists took 1.0 to 4.4 s (cold), 1.0 to 1.3 s and 0.9 to 1.6 s. The old release took 8.3, 21 and 46 s
+at the same time. `concat(id,'/',hub) IN (...)` of 5,000 took 0.1 to 1.1 s; the remaining gap was not profiled.
 
 ## Depth
 
@@ -35,4 +35,4 @@ a virtual thread that pauses after each CPU slice, and G1 cannot store a stack o
 | Repeat the pass on a platform thread after that error | Chosen (`DeepRecursion`), for the recursive passes that pause: parsing, planning, cost and bucket pruning. Other statements pay nothing. |
 
 With `-Xss16m`, no input within the limits exhausts the stack itself. An OR of 990 parenthesized terms took 1.05 s the first time and 0.03 s later,
-and 1,000 nested `IF`s 0.59 and 0.13 s. Subqueries nested 900 deep were refused within 0.1 s.
+and 1,000 nested `IF`s 0.59 and 0.13 s. Subqueries nested 900 deep were refused within 0.1 s. The machine was shared.
