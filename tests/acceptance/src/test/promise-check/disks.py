@@ -1,8 +1,9 @@
 """Replaces disks under pre-committed loads, while other clients load and query.
 
-Usage: disks.py [FEATURE_LEVEL]
+Usage: disks.py [adopted]
 """
 
+import json
 import sys
 import time
 
@@ -16,8 +17,7 @@ from faults import FaultInjector, list_members
 from node_client import fetch_replicas
 from precommit import JOURNALED, STAGED, Precommit
 
-FEATURE_LEVEL = int(sys.argv[1]) if sys.argv[1:] else 3
-HAS_BACKUPS = FEATURE_LEVEL >= 3
+HAS_REDO_LOGS = sys.argv[1:] != ["adopted"]
 injector = FaultInjector(["traffic.parcels", precommit.TABLE])
 
 
@@ -97,7 +97,7 @@ def check_decommissioning():
     def count_leaving_nodes():
         return len(set(leaving) & set(list_members("SHOW BACKENDS")))
 
-    if HAS_BACKUPS:
+    if HAS_REDO_LOGS:
         check_within("both nodes leave before the commit", lambda: count_leaving_nodes() == 0)
     else:
         time.sleep(8)
@@ -108,14 +108,26 @@ def check_decommissioning():
     precommit.check_visible_rows()
 
 
-cluster.create_cluster(bootstrap_feature_level=FEATURE_LEVEL)
+def adopt_empty_tier():
+    """A manifest of version 1 leaves the cut-over reversible."""
+    manifest_file, _ = cluster.export_for_rollback(cluster.find_master())
+    header, *lines = manifest_file.read_text().splitlines()
+    fields = json.loads(header) | {"format_version": 1}
+    del fields["epoch"], fields["journal_index"]
+    manifest_file.write_text("\n".join([json.dumps(fields), *lines, ""]))
+    cluster.recover_journal(manifest_file)
+
+
+cluster.create_cluster()
 cluster.start_cluster()
+if not HAS_REDO_LOGS:
+    adopt_empty_tier()
 traffic.create_table()
 precommit.create_table()
 clients = traffic.Traffic()
 Precommit("first", STAGED).check_commit()
 clients.wait_for_progress(5)
-if HAS_BACKUPS:
+if HAS_REDO_LOGS:
     run_checks(check_regained_copies, check_all_disks)
 else:
     run_checks(check_one_remaining_copy, check_lost_copies)

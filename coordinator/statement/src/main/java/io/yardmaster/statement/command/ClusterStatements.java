@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -69,12 +71,26 @@ public final class ClusterStatements {
               Command.newBuilder()
                   .setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
 
+      case SetFeatureLevelContext set ->
+          setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
       default ->
           Futures.await(
               context
                   .getCluster()
                   .master()
                   .executeAdminRequest(createAdminRequest(statement).build()));
+    }
+  }
+
+  /** The master checks the members too, but one of an earlier release calls the level invalid. */
+  private void setFeatureLevel(int level) {
+    ClusterContext cluster = context.getCluster();
+    if (FeatureLevelChange.isRequired(
+        context.getImage(), level, cluster.health().getStatus().getCoordinatorsList())) {
+      Futures.await(
+          cluster
+              .master()
+              .executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(level).build()));
     }
   }
 
@@ -88,8 +104,7 @@ public final class ClusterStatements {
                   .id());
       case DiscardLostRowsContext discard ->
           request.setDiscardLostRowsTxnId(Clauses.decodeLong(discard.stop));
-      case SetFeatureLevelContext set ->
-          request.setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
+
       case TransferMasterContext transfer ->
           request.setTransferMaster(
               transfer.STRING_LITERAL() == null ? "" : decodeAddress(transfer.stop));
