@@ -249,7 +249,7 @@ final class CsvRecord {
   private static int findEither(byte[] bytes, int start, int end, long first, long second) {
     for (int index = start; index < end; index += Long.BYTES) {
       long word = Words.readWord(bytes, index);
-      long lanes = Words.matchEqual(word, first) | Words.matchEqual(word, second);
+      long lanes = Words.matchFirstEqual(word, first) | Words.matchFirstEqual(word, second);
       if (lanes != 0) {
         return Math.min(index + Words.findFirstLane(lanes), end);
       }

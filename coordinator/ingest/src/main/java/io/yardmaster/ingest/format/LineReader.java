@@ -19,7 +19,7 @@ final class LineReader {
   private final InputBuffer input = new InputBuffer();
   private final String delimiter;
   private final boolean acceptsCrlf;
-  private final DelimiterFinder delimiters;
+  private final BytePattern delimiterBytes;
   private int start;
   private int end;
   private long lineNumber;
@@ -28,11 +28,14 @@ final class LineReader {
   private boolean isTruncated;
   private boolean wellFormed = true;
 
+  /** The union of the words of the current line, and of a few after it. */
+  private long seenBits;
+
   LineReader(InputStream stream, String delimiter) {
     input.setInput(stream);
     this.delimiter = delimiter;
     acceptsCrlf = delimiter.equals("\n");
-    delimiters = new DelimiterFinder(delimiter);
+    delimiterBytes = BytePattern.of(delimiter);
   }
 
   /** Moves to the next line, and returns false at the end of the input. */
@@ -148,17 +151,17 @@ final class LineReader {
   private boolean readFragment() throws IOException {
     lineNumber += isTruncated ? 0 : 1;
     isTruncated = false;
+    seenBits = 0;
     int searchedBytes = 0;
     while (true) {
-      int index = delimiters.findNext(input.bytes, input.position + searchedBytes, input.limit);
+      int index = findDelimiter(input.position + searchedBytes);
       if (index < input.limit) {
         hasDelimiter = true;
-        consumeBytes(index - input.position, delimiters.getLength());
+        consumeBytes(index - input.position, delimiterBytes.getLength());
         return true;
       }
-      delimiters.reset();
       int unreadBytes = input.limit - input.position;
-      searchedBytes = Math.max(0, unreadBytes - delimiters.getLength() + 1);
+      searchedBytes = Math.max(0, unreadBytes - delimiterBytes.getLength() + 1);
       if (unreadBytes >= TextRow.MAX_BYTES) {
         isTruncated = true;
         consumeBytes(searchedBytes, 0);
@@ -175,6 +178,31 @@ final class LineReader {
     }
   }
 
+  /** Returns the index of the first delimiter from {@code from}, or the buffer's limit. */
+  private int findDelimiter(int from) {
+    byte[] bytes = input.bytes;
+    int limit = input.limit;
+    long firstByte = delimiterBytes.repeatFirstByte();
+    long bits = seenBits;
+    int index = from;
+    while (index < limit) {
+      long word = Words.readWord(bytes, index);
+      bits |= word;
+      long lanes = Words.matchFirstEqual(word, firstByte);
+      if (lanes == 0) {
+        index += Long.BYTES;
+        continue;
+      }
+      index += Words.findFirstLane(lanes);
+      if (delimiterBytes.matchesAt(bytes, index, limit)) {
+        break;
+      }
+      index++;
+    }
+    seenBits = bits;
+    return Math.min(index, limit);
+  }
+
   private void consumeBytes(int lineLength, int delimiterLength) {
     byte[] bytes = input.bytes;
     start = input.position;
@@ -182,10 +210,6 @@ final class LineReader {
     input.position = end + delimiterLength;
     endsWithCr = acceptsCrlf && !isTruncated && lineLength > 0 && bytes[end - 1] == '\r';
     end -= endsWithCr ? 1 : 0;
-    long seenBits = 0;
-    for (int index = start; index < end; index += Long.BYTES) {
-      seenBits |= Words.readWord(bytes, index);
-    }
     wellFormed &= (seenBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(bytes, start, end - start);
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextBatch {
   private final int columnCount;
   private final TextBuffer text = new TextBuffer();
+  private TextBuffer scratch = new TextBuffer();
 
   /** By row, and then by column. */
   private long[] cells = {};
@@ -57,13 +58,14 @@ public final class TextBatch {
 
   /** Returns a view that is valid until this batch is modified. */
   public TextColumn getColumn(int columnIndex) {
-    return new TextColumn(text.bytes, cells, columnIndex, columnCount, rowCount);
+    return new TextColumn(text.bytes, cells, columnIndex, columnCount, rowCount, scratch);
   }
 
   /** Drops the spare capacity. */
   public void trimArrays() {
     text.bytes = Arrays.copyOf(text.bytes, text.length + Words.PADDING_BYTES);
     cells = Arrays.copyOf(cells, rowCount * columnCount);
+    scratch = new TextBuffer();
   }
 
   /** Removes all rows, and keeps the arrays. */

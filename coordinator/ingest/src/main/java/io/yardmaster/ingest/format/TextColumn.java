@@ -5,6 +5,7 @@ import io.yardmaster.engine.vector.ColumnDecoder;
 import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The texts of one column, as {@linkplain Cells cells} in a padded array. */
@@ -15,7 +16,11 @@ public final class TextColumn {
   private final int stride;
   private final int rowCount;
 
-  TextColumn(byte[] bytes, long[] cells, int firstIndex, int stride, int rowCount) {
+  /** Scratch space, which the columns of a batch share. */
+  private final TextBuffer encoded;
+
+  TextColumn(byte[] bytes, long[] cells, int firstIndex, int stride, int rowCount, TextBuffer encoded) {
+    this.encoded = encoded;
     this.bytes = bytes;
     this.cells = cells;
     this.firstIndex = firstIndex;
@@ -33,7 +38,7 @@ public final class TextColumn {
           Cells.createCell(strings.isNull(row) ? Cells.NULL : Cells.TEXT, text.length, length);
       text.appendBytes(strings.getStringBytes(), strings.getStringOffset(row), length);
     }
-    return new TextColumn(text.bytes, cells, 0, 1, cells.length);
+    return new TextColumn(text.bytes, cells, 0, 1, cells.length, new TextBuffer());
   }
 
   public int getRowCount() {
@@ -64,10 +69,11 @@ public final class TextColumn {
     }
     int offsetsOffset = Math.ceilDiv(rowCount, Byte.SIZE);
     int valuesOffset = offsetsOffset + (rowCount + 1) * Integer.BYTES;
-    TextBuffer encoded = new TextBuffer();
+    encoded.length = 0;
     encoded.reserveBytes(valuesOffset + byteCount);
     encoded.length = valuesOffset;
     byte[] data = encoded.bytes;
+    Arrays.fill(data, 0, offsetsOffset + Integer.BYTES, (byte) 0);
     int valueCount = 0;
     for (int row = 0; row < rowCount; row++) {
       long cell = getCell(row);

@@ -33,6 +33,12 @@ public final class Words {
     return matchBelow(word ^ other, 1);
   }
 
+  /** Like {@link #matchEqual} and cheaper, but lanes after the first match are arbitrary. */
+  static long matchFirstEqual(long word, long other) {
+    long difference = word ^ other;
+    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+  }
+
   /** Returns the lane mask of the unsigned bytes below {@code bound}, which is 1 to 128. */
   public static long matchBelow(long word, int bound) {
     return ~(((word & ~HIGH_BITS) + repeatByte(0x80 - bound)) | word) & HIGH_BITS;

@@ -30,6 +30,7 @@ final class CanonicalText {
   private static final int MICROSECOND_DIGIT_COUNT = 6;
   private static final int NANOSECOND_DIGIT_COUNT = 9;
   private static final int MAX_LONG_DIGIT_COUNT = 19;
+  private static final int MAX_EXACT_DOUBLE_DIGIT_COUNT = 15;
   private static final int MAX_NUMBER_LENGTH = 40;
   private static final int MAX_EXPONENT_LENGTH = "e-308".length();
 
@@ -148,35 +149,40 @@ final class CanonicalText {
   }
 
   private long parseFloatingPoint(byte[] bytes, int start, int end) {
-    if (end - start > MAX_NUMBER_LENGTH || !isDecimalNumber(bytes, start, end)) {
+    int digitsStart = bytes[start] == '-' ? start + 1 : start;
+    int pointIndex = Words.skipDigits(bytes, digitsStart, end);
+    boolean hasPoint = pointIndex < end && bytes[pointIndex] == '.';
+    int digitsEnd = hasPoint ? Words.skipDigits(bytes, pointIndex + 1, end) : pointIndex;
+    // The library would also accept Java's suffixes and hexadecimal numbers, and throw otherwise.
+    if (pointIndex == digitsStart
+        || end - start > MAX_NUMBER_LENGTH
+        || (digitsEnd < end && !isExponent(bytes, digitsEnd, end))) {
       return UNPARSED;
     }
-    double value =
-        kind == TypeKind.FLOAT
-            ? JavaFloatParser.parseFloat(bytes, start, end - start)
-            : JavaDoubleParser.parseDouble(bytes, start, end - start);
+    double value;
+    if (kind == TypeKind.FLOAT) {
+      value = JavaFloatParser.parseFloat(bytes, start, end - start);
+    } else if (digitsEnd < end || end - digitsStart > MAX_EXACT_DOUBLE_DIGIT_COUNT) {
+      value = JavaDoubleParser.parseDouble(bytes, start, end - start);
+    } else {
+      // Both operands are exact, so the quotient is the nearest double.
+      int fractionLength = hasPoint ? end - pointIndex - 1 : 0;
+      long divisor = getPowerOfTen(fractionLength);
+      long digits =
+          parseDigits(bytes, digitsStart, pointIndex - digitsStart) * divisor
+              + parseFraction(bytes, end - fractionLength, end, fractionLength);
+      value = (double) digits / (double) divisor * (digitsStart == start ? 1 : -1);
+    }
     // The bits of -0.0 equal UNPARSED, so that value takes the general rules too.
     return Double.isFinite(value) ? Double.doubleToRawLongBits(value) : UNPARSED;
   }
 
-  /** The library would also accept Java's suffixes and hexadecimal numbers, and throw otherwise. */
-  private static boolean isDecimalNumber(byte[] bytes, int start, int end) {
-    int digitsStart = bytes[start] == '-' ? start + 1 : start;
-    int index = Words.skipDigits(bytes, digitsStart, end);
-    if (index == digitsStart) {
-      return false;
-    }
-    if (index < end && bytes[index] == '.') {
-      index = Words.skipDigits(bytes, index + 1, end);
-    }
-    if (index == end) {
-      return true;
-    }
-    int exponentStart = index + (bytes[index + 1] == '-' || bytes[index + 1] == '+' ? 2 : 1);
-    return (bytes[index] | 0x20) == 'e'
-        && end - index <= MAX_EXPONENT_LENGTH
-        && exponentStart < end
-        && Words.skipDigits(bytes, exponentStart, end) == end;
+  private static boolean isExponent(byte[] bytes, int start, int end) {
+    int digitsStart = start + (bytes[start + 1] == '-' || bytes[start + 1] == '+' ? 2 : 1);
+    return (bytes[start] | 0x20) == 'e'
+        && end - start <= MAX_EXPONENT_LENGTH
+        && digitsStart < end
+        && Words.skipDigits(bytes, digitsStart, end) == end;
   }
 
   private long parseMicros(byte[] bytes, int start, int end) {

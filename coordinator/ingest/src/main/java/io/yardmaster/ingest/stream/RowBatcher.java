@@ -105,7 +105,8 @@ final class RowBatcher implements RowConsumer {
       }
     }
     variantValues.clear();
-    for (ColumnMapping.FieldVariant variant : mapping.getFieldVariants()) {
+    for (int index = 0; index < mapping.getFieldVariants().size(); index++) {
+      ColumnMapping.FieldVariant variant = mapping.getFieldVariants().get(index);
       int field = variant.fieldIndex();
       byte[] value =
           row.isPresent(field) ? row.formatValue(field, variant.target()) : defaults.getText(field);

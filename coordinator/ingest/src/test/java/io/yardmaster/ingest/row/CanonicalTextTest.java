@@ -38,6 +38,7 @@ class CanonicalTextTest {
         Arguments.of(Types.FLOAT, "-0.1"),
         Arguments.of(Types.DOUBLE, "-53.349804999999996"),
         Arguments.of(Types.DOUBLE, "1.7976931348623157E+308"),
+        Arguments.of(Types.DOUBLE, "-9007199.254740"),
         Arguments.of(Types.DOUBLE, "4e-32"),
         Arguments.of(Types.DATE, "2000-02-29"),
         Arguments.of(Types.DATETIME, "1969-12-31 23:59:59"),
