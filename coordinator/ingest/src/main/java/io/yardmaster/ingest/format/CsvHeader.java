@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMultiset;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -69,6 +70,7 @@ final class CsvHeader {
       throw new InvalidRowException(
           "the skipped line contains CR or LF; " + record.suggestLineDelimiter());
     }
+    checkSeparator();
     List<@Nullable String> values = record.decodeValues();
     boolean hasAllFields = record.getValueCount() == fields.getCount();
     mayHaveSkippedHeader |=
@@ -172,10 +174,24 @@ final class CsvHeader {
       throw new InvalidRowException(
           description + " contains CR or LF; " + record.suggestLineDelimiter());
     }
+    checkSeparator();
     if (resemblesData()) {
       throw new InvalidRowException(
           "%s is a valid row and names no column; set the header %s if it is data, or else remove it"
               .formatted(description, otherFormat));
+    }
+  }
+
+  /** With a single field, only a header shows that the file has further ones. */
+  private void checkSeparator() throws InvalidRowException {
+    if (fields.getCount() > 1 || record.getValueCount() > 1) {
+      return;
+    }
+    List<String> names =
+        Splitter.on(CsvRecord.COMMON_SEPARATORS).splitToList(record.getFirstLine());
+    if (names.size() > 1 && names.stream().anyMatch(name -> fields.findIndex(name) >= 0)) {
+      throw new InvalidRowException(
+          "the line names the only field beside others; set the header column_separator, and list all fields in the header columns");
     }
   }
 

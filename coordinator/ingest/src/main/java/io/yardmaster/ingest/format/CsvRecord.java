@@ -31,7 +31,7 @@ final class CsvRecord {
   static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
 
   private static final long NULL_SPELLING = '\\' | 'N' << Byte.SIZE;
-  private static final CharMatcher COMMON_SEPARATORS = CharMatcher.anyOf(",;|\t");
+  static final CharMatcher COMMON_SEPARATORS = CharMatcher.anyOf(",;|\t");
 
   private final Csv format;
   private final LineReader lines;
@@ -229,9 +229,7 @@ final class CsvRecord {
       outputIndex += index - runStart;
       if (!isEscape && !isDoubled) {
         if (nextIndex < end && !separators.matchesAt(bytes, nextIndex, end)) {
-          throw new InvalidRowException(
-              "a closing quote is followed by more text; check the headers column_separator and"
-                  + " enclose, and set escape:none if a backslash before a quote is data");
+          throw createTrailingTextError(bytes[nextIndex]);
         }
         quotedValueEnd = outputIndex;
         return nextIndex;
@@ -244,6 +242,14 @@ final class CsvRecord {
       runStart = nextIndex;
       index = nextIndex + (isDoubled ? prefix : quote).getLength();
     }
+  }
+
+  private InvalidRowException createTrailingTextError(int nextByte) {
+    return new InvalidRowException(
+        "a closing quote is followed by more text; "
+            + (isLineBreak(nextByte)
+                ? suggestLineDelimiter()
+                : "check the headers column_separator and enclose, and set escape:none if a backslash before a quote is data"));
   }
 
   private static int findEither(byte[] bytes, int start, int end, long first, long second) {

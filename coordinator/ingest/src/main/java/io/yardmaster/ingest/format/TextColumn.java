@@ -19,7 +19,8 @@ public final class TextColumn {
   /** Scratch space, which the columns of a batch share. */
   private final TextBuffer encoded;
 
-  TextColumn(byte[] bytes, long[] cells, int firstIndex, int stride, int rowCount, TextBuffer encoded) {
+  TextColumn(
+      byte[] bytes, long[] cells, int firstIndex, int stride, int rowCount, TextBuffer encoded) {
     this.encoded = encoded;
     this.bytes = bytes;
     this.cells = cells;

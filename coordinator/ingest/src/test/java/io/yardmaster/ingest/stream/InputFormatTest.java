@@ -159,6 +159,7 @@ class InputFormatTest {
         arguments(2, COMMAS + " line_delimiter:|", "1,a\n"),
         arguments(2, COMMAS + " line_delimiter:\\r", "1,a\r\n2,b"),
         arguments(2, COMMAS, "1,a\r\r\n2,b\r\r\n"),
+        arguments(2, QUOTED, "1,\"a\"\r2,b"),
         arguments(1, "", "IE1\rIE2\rIE3"),
         arguments(1, crlf, "IE1\nIE2"),
         arguments(1, "line_delimiter:|", "IE1\nIE2"),
@@ -185,6 +186,15 @@ class InputFormatTest {
       assertThatThrownBy(() -> readRows(COMMAS, body.getBytes(Charset.forName(charset))), body)
           .hasMessageContaining("UTF-16");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"skip_lines:1", "format:csv_with_names"})
+  void refusesSingleFieldIfHeaderHasAnotherSeparator(String headers) {
+    InputFields fields = new InputFields(List.of("note"), true, List.of(Target.TEXT_COLUMN));
+
+    assertThatThrownBy(() -> readRows(headers, "id;note\n1;a".getBytes(UTF_8), fields))
+        .hasMessageContaining("column_separator");
   }
 
   @Test
