@@ -51,6 +51,7 @@ final class JsonFieldExtractor {
   private final BitSet fieldsByFormerName = new BitSet(0);
   private final List<String> unknownKeys = new ArrayList<>();
   private final Map<String, int[]> similarFieldsByKey = new HashMap<>();
+  private final JsonKeyCache.Budget keyBudget = new JsonKeyCache.Budget();
   private final TextBuffer markerText = new TextBuffer();
   private InputFields fields;
   private Target[] targets;
@@ -67,6 +68,9 @@ final class JsonFieldExtractor {
       TrieNode node = root;
       for (Step step :
           matchesByName ? List.of(toStep(fields.names().get(i))) : paths.get(i).steps()) {
+        if (step instanceof Member(String name) && !node.children.containsKey(step)) {
+          keyBudget.addExpectedKey(name);
+        }
         node = node.children.computeIfAbsent(step, _ -> new TrieNode());
       }
       node.addField(i);
@@ -115,7 +119,8 @@ final class JsonFieldExtractor {
     node.addField(field.index());
     node.isFormerName = field.isFormerName();
     root.children.put(toStep(key), node);
-    root.keys = null;
+    keyBudget.addExpectedKey(key);
+    getKeys(root).clear();
     return node;
   }
 
@@ -202,7 +207,6 @@ final class JsonFieldExtractor {
           readFields(scanner, child);
         } else {
           key = visitOtherMember(scanner, node, key);
-          keys = getKeys(node);
         }
       }
     } else if (first == '[') {
@@ -217,7 +221,7 @@ final class JsonFieldExtractor {
 
   private JsonKeyCache<TrieNode> getKeys(TrieNode node) {
     if (node.keys == null) {
-      node.keys = new JsonKeyCache<>(node.children.size(), key -> node.children.get(toStep(key)));
+      node.keys = new JsonKeyCache<>(node.children.size(), keyBudget, key -> node.children.get(toStep(key)));
     }
     return node.keys;
   }

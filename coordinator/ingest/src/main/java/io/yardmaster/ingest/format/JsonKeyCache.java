@@ -15,10 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class JsonKeyCache<T> {
   private static final CharMatcher ESCAPED_CHARACTERS =
       CharMatcher.inRange('\0', '\37').or(CharMatcher.anyOf("\"\\"));
-  private static final int MAX_CACHED_KEY_BYTES = 256;
 
-  /** Bounds the cost of colliding keys, and with the table's size the memory. */
+  /** Bounds the cost of colliding keys. */
   private static final int MAX_CHAIN_LENGTH = 4;
+
+  /** The memory that all caches of one load may still take. Further keys are decoded each time. */
+  static final class Budget {
+    private static final int BYTES_FOR_UNKNOWN_KEYS = 64 * 1024;
+    private static final int OVERHEAD_BYTES_PER_KEY = 200;
+    private static final int COPIES_PER_KEY = 3;
+
+    private long freeBytes = BYTES_FOR_UNKNOWN_KEYS;
+
+    void addExpectedKey(String name) {
+      freeBytes += estimateBytes(name.length());
+    }
+
+    private static long estimateBytes(int keyLength) {
+      return OVERHEAD_BYTES_PER_KEY + (long) COPIES_PER_KEY * keyLength;
+    }
+  }
 
   /** A key as the input spells it. */
   static final class Key<T> {
@@ -41,16 +57,19 @@ final class JsonKeyCache<T> {
     }
   }
 
+  private final Budget budget;
   private final Function<String, @Nullable T> resolver;
   private final @Nullable Key<T>[] chains;
-  private final TextBuffer text = new TextBuffer();
 
   /** Precedes the first key of each object. */
   private final Key<T> start = new Key<>("", BytePattern.of(""), null);
 
+  private long reservedBytes;
+
   /** {@code resolver} returns null for an unknown key. */
   @SuppressWarnings("unchecked") // Java cannot create a generic array.
-  JsonKeyCache(int expectedKeyCount, Function<String, @Nullable T> resolver) {
+  JsonKeyCache(int expectedKeyCount, Budget budget, Function<String, @Nullable T> resolver) {
+    this.budget = budget;
     this.resolver = resolver;
     chains = (Key<T>[]) new Key<?>[4 * Integer.highestOneBit(expectedKeyCount + 8)];
   }
@@ -66,9 +85,16 @@ final class JsonKeyCache<T> {
     return key;
   }
 
+  /** Forgets all keys. The current object must continue without a previous key. */
+  void clear() {
+    Arrays.fill(chains, null);
+    start.successor = null;
+    budget.freeBytes += reservedBytes;
+    reservedBytes = 0;
+  }
+
   private Key<T> lookUpKey(JsonScanner scanner) throws IOException {
-    text.length = 0;
-    scanner.readKey(text);
+    TextBuffer text = scanner.readKey();
     long hash = 0;
     for (int index = 0; index < text.length; index += Long.BYTES) {
       long word = Words.readWord(text.bytes, index) & Words.maskBytes(text.length - index);
@@ -86,7 +112,10 @@ final class JsonKeyCache<T> {
     Key<T> key =
         new Key<>(
             name, new BytePattern(Arrays.copyOf(text.bytes, text.length)), resolver.apply(name));
-    if (chainLength < MAX_CHAIN_LENGTH && text.length <= MAX_CACHED_KEY_BYTES) {
+    long keyBytes = Budget.estimateBytes(text.length);
+    if (chainLength < MAX_CHAIN_LENGTH && keyBytes <= budget.freeBytes) {
+      budget.freeBytes -= keyBytes;
+      reservedBytes += keyBytes;
       if (ESCAPED_CHARACTERS.matchesNoneOf(name)) {
         key.spelling = BytePattern.of('"' + name + "\":");
       }

@@ -18,7 +18,6 @@ final class JsonRowReader {
   private final JsonFieldExtractor extractor;
   private final boolean arraysHoldRows;
   private final JsonScanner scanner = new JsonScanner();
-  private final TextBuffer keyText = new TextBuffer();
 
   /** Null unless the body is read by line. */
   private @Nullable LineReader lines;
@@ -151,9 +150,7 @@ final class JsonRowReader {
   }
 
   private Step readMember() throws IOException {
-    keyText.length = 0;
-    scanner.readKey(keyText);
-    return new Member(keyText.decodeFrom(0));
+    return new Member(scanner.readKey().decodeFrom(0));
   }
 
   private void readRow() throws IOException {

@@ -35,6 +35,8 @@ final class JsonScanner extends InputBuffer {
   /** Receives the values that are skipped. */
   private final TextBuffer discarded = new TextBuffer();
 
+  private final TextBuffer keyText = new TextBuffer();
+
   private long lineNumber;
   private int depth;
   private boolean hasEscape;
@@ -108,8 +110,14 @@ final class JsonScanner extends InputBuffer {
     return next == ',';
   }
 
-  /** Appends the content of a key to {@code output}, and consumes its colon. */
-  void readKey(TextBuffer output) throws IOException {
+  /** Consumes a key and its colon. The result is valid until the next call. */
+  TextBuffer readKey() throws IOException {
+    keyText.length = 0;
+    copyKey(keyText);
+    return keyText;
+  }
+
+  private void copyKey(TextBuffer output) throws IOException {
     if (peekToken() != '"') {
       throw createError("a key in double quotes");
     }
@@ -387,7 +395,7 @@ final class JsonScanner extends InputBuffer {
       if (opening == '{') {
         output.appendByte('"');
         int start = output.length;
-        readKey(output);
+        copyKey(output);
         closeCopiedString(output, start);
         output.appendByte(':');
       }

@@ -57,6 +57,23 @@ class JsonPropertyTest {
     }
   }
 
+  @Test
+  void readsFieldsAmongMoreKeysThanItCaches() throws IOException {
+    StringBuilder body = new StringBuilder();
+    List<Row> rows = new ArrayList<>();
+    for (int line = 1; line <= 5_000; line++) {
+      String name = RecordedRows.NAMES.get(line < 4_000 ? 0 : 1);
+      body.append("{\"other%d\":0,\"%s\":%d}\n".formatted(line, name, line));
+      List<String> values = new ArrayList<>(Collections.nCopies(3, RecordedRows.MISSING));
+      values.set(RecordedRows.NAMES.indexOf(name), Integer.toString(line));
+      rows.add(new Row(line, values));
+    }
+    InputFormat format = new InputFormat.Json(null, false, JsonPath.ROOT, List.of());
+
+    assertThat(RecordedRows.readBody(format, body.toString().getBytes(UTF_8), 4_096).rows)
+        .isEqualTo(rows);
+  }
+
   private static boolean isValid(byte[] body) throws IOException {
     try (JsonParser parser = JACKSON.createParser(new String(body, UTF_8))) {
       while (parser.nextToken() != null) {
