@@ -150,7 +150,7 @@ final class JsonFieldExtractor {
 
   private void setField(JsonScanner scanner, TrieNode node, int fieldIndex, long cell)
       throws JsonSyntaxException {
-    if (scanner.hasUnpairedSurrogate()) {
+    if (scanner.hasUnpairedSurrogate) {
       rejectField("column %s has a value with an unpaired surrogate", fieldIndex);
     }
     if (!row.isPresent(fieldIndex) && !node.isFormerName) {
@@ -221,7 +221,9 @@ final class JsonFieldExtractor {
 
   private JsonKeyCache<TrieNode> getKeys(TrieNode node) {
     if (node.keys == null) {
-      node.keys = new JsonKeyCache<>(node.children.size(), keyBudget, key -> node.children.get(toStep(key)));
+      node.keys =
+          new JsonKeyCache<>(
+              node.children.size(), keyBudget, key -> node.children.get(toStep(key)));
     }
     return node.keys;
   }
