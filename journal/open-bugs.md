@@ -14,7 +14,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
 | [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | No fix tried: a digest hashes the whole image. | `stopsDivergedCoordinatorBeforeNextSampleInterval` |
 | [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | No fix tried: the preview has only the committed state, and no such defect is known. | none |
-| [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
+| [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Each released transaction keeps its outcome on disk, and so do labels that were released by name or belong to a purged database. | Another master has other files. | none |
 | [JOURNAL-11](bugs/journal-11.md) | The first voter of a grown cluster repairs a damaged snapshot only once another reaches it. | It cannot know of them. | `unreachedFirstVoterOfGrownClusterFindsLeader` |
 | [CORE-14](bugs/core-14.md) | The wrong clock of an only voter drops dynamic partitions early. | There is no second clock. | `onlyVoterKeepsPartitionsAfterClockJump` |
 | **Recovery and cut-over** | | | |
@@ -34,8 +34,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA1](bugs/ra1.md), [RE4](bugs/re4.md) | Connectors lose or repeat a batch by themselves. | They discard the buffer, or send a new label. | none |
 | [CLIENTS-5](bugs/clients-5.md) | A load whose sender has gone can still commit. | A sender that vanishes without a close is not noticed. | none |
 | [CLIENTS-27](bugs/clients-27.md) | An unquoted final CR is read as part of the line end. | No fix is possible: the bytes are equal. | `storesUnquotedFinalCarriageReturn` |
-| [CLIENTS-3](bugs/clients-3.md) | Question marks that a client substitutes in a header are accepted. | They look like intended ones. | `dropsNoRowForLiteralThatClientEncodedWithQuestionMarks` |
-| [CLIENTS-35](bugs/clients-35.md) | A delete marker that only a skipped header line names is ignored. | That line names no fields. | `storesNoRowWithDeleteMarkerOfSkippedHeaderLine` |
 | [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | `adoptedPrecommitWrapsNoSum` |
 | [RC3](bugs/rc3.md) | A partial update whose keys exceed its memory conflicts with loads of other keys. | A check against deltas was built and removed. | `commitsLargePartialUpdateBesideLoadOfOtherKey` |
 | [RC4](bugs/rc4.md) | So does an UPDATE or DELETE that reads the changed partitions for over 2 s. | As for RC3. | `updatesSlowPartitionBesideLoadsOfOtherKeys` |
@@ -46,26 +44,25 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | No fix tried: the spool knows neither tables nor users. | `repeatsLoadWhileOtherLoadsFillSpool` |
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
-| [WRITES-37](bugs/writes-37.md) | In a load's header, a field beside an unquoted number is a DOUBLE in `greatest`, and NULL if it is a date. Row comparisons compare text. | The other forms are fixed; no fix tried for these. | `keepsDigitsInGreatestOfFieldAndNumber`, `comparesDateFieldWithNumber` |
-| [CLIENTS-45](bugs/clients-45.md) | JSON rows that have a nullable UNIQUE key under an unrelated name replace each other. | A valid batch that omits NULLs can have the same body. | `MissingKeyTest` |
-| [HISTORY-20](bugs/history-20.md) | A failed ALTER TABLE keeps the clauses before a dependent one on temporary partitions, and below level 3 all earlier ones. | The later command needs ids that replay assigns. | `PartialAlterTest` |
+| [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No statement writes several tables yet. | none |
 | **Answers and clients** | | | |
-| [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
-| [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
-| [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | `storesNestedIntegerQuotientExactly` |
+| [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients are compared at their shown scale: `1.0 / 250000 > 1.0 / 500000` is false. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
+| [WRITES-26](bugs/writes-26.md) | Inside a function, an inner query or arithmetic that could exceed 38 digits, a quotient of large integers is a DOUBLE. | It is the documented type. `round` and `floor` of a fraction were not tried. | `storesRoundedIntegerQuotientExactly` |
 | [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | `appliesEnclosingFilterToDomain` |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
-| [SQL-36](bugs/sql-36.md) | The Unix time of a text with an offset can depend on the session's zone. | No fix tried. | `computesUnixTimeFromOffset` |
 | [SQL-46](bugs/sql-46.md) | A correlated `NOT IN` takes quadratic time if its column has NULLs. | No fix tried: the other plan is quadratic for few correlation keys. | `CorrelatedNotInTest` |
 | [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md) | With an outer filter on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | `holdsOnlySelectedInnerKeys`, `groupsOnlySelectedInnerRows` |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
-| [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
+| [RD3](bugs/rd3.md) | Guessed passwords lock out their user at that address. So does an outdated MySQL client, after a restart of the coordinator. | No fix is possible for guesses. The previous verifier is not journaled. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
 | [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | `precommitStatusRevealsNoBoundOfStoredSum` |
 | [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | No fix tried: refusing all logins without a master would lock out operators. | `partitionedCoordinatorRefusesReplacedPassword` |
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
+| [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
+| [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
 | **Nodes and repair** | | | |
+| [Wide scans](bugs/wide-scans.md) | More than three coordinators, or shuffles, that scan whole rows of a wide UNIQUE table can exhaust a small node's heap. | Each coordinator counts only its own scans. | none |
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
 | [Cloned rowsets](bugs/cloned-rowsets.md) | Until a moved replica of a young, busy tablet is compacted, loads with a version of their own get retryable refusals. With a `max_rowset_count` below 500, two such moves can stop all loads. | Promotions now wait, but no reply reveals the limit. Admission by a majority of the replicas was not tried. | `admitsUngroupedLoadBesideUncompactedClones`, `loadsContinueWhileMajorityIsDecommissioned` |
 | [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | No fix tried: no progress is stored, and compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
@@ -80,12 +77,9 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
-| **Only with earlier levels, manifests or releases** | | | |
-| [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit regains no lost copy, also before a final cut-over. | No call reads staged rows. | `keepsStagedPrecommitAtLevelTwo` |
-| [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | `waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup` |
-| [RE5](bugs/re5.md) | At level 1, a retry across a swap gets `LABEL_EXISTS`. | Replay must equal that of release 0.1.0. | `recognizesRetryAcrossSwapAtLevelOne` |
-| [SQL-33](bugs/sql-33.md) | The views of a renamed database read the tables under its former name. | The fix needs level 3. | `renamesDefaultDatabaseAtLevelTwo` |
-| [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | After swaps, `CLEAN LABEL` can release a live label, or a second table answers for it. A retry learns wrongly whether an overwrite, a truncation or a recovery has removed its rows. | The fixes need level 3. | `keepsInheritedLabelAfterReleaseAtLevelTwo`, `sharedStagingTableCarriesNoLabelToSecondTableAtLevelTwo`, `overwrittenPartitionKeepsItsLabelsUntilTruncationAtLevelTwo`, `labelOfSharedTransactionFollowsItsOwnPartitionsAtLevelTwo`, `VersionOneRecoveredStateTest` |
-| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-18](bugs/writes-18.md) | A column's former name loads NULL. A dropped user's connection takes over a new account. An earlier master's quarantine stays. A wrong clock ends an overwrite. An interrupted `CREATE TABLE AS SELECT` leaves an empty table. A forced recovery reissues ids. A pre-commit from level 1 can commit into the recycle bin. | The fixes need a higher level. | `laterLoadReadsFormerNameAtLevelTwo`, `LevelTwoAccountTest`, `LevelTwoQuarantineTest`, `temporaryPartitionSurvivesClockSkewAtLevelTwo`, `dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo`, `dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo`, `skipsForgottenIdsAtLevelTwo`, `abortsPrecommitWhosePartitionAnEarlierReleaseDropped` |
-| [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`, `refusesAVoterThatEndsBeforeABackupOfVersionTwo`; none for the range |
-| [JOURNAL-8](bugs/journal-8.md), [LEADS-4](bugs/leads-4.md), [RA9](bugs/ra9.md), [WRITES-6](bugs/writes-6.md), [WRITES-8](bugs/writes-8.md) | An earlier release's rebooted observer does not reveal an outdated voter. Its partial update can leave NULL in a NOT NULL column, its snapshot keeps discarded labels, its load commits across a swap, and its DELETE can remove half of a load. | The fixes need upgraded coordinators. | `snapshotOfEarlierReleaseOmitsDiscardedWrites`, `abortsCommitOfEarlierReleaseAfterSwap`, `refusesDeletionOfEarlierReleaseAfterLoadIntoUnknownPartition`; none for the first two |
+| **Only before a final cut-over, or with data of earlier releases** | | | |
+| [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit without a redo log regains no lost copy. | No call reads staged rows. | none; `PrecommitDurabilityTest` has the documented behavior |
+| [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | none |
+| [RE5](bugs/re5.md), [SQL-33](bugs/sql-33.md), [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md), [CLIENTS-7](bugs/clients-7.md) | DDL that ran below level 3 keeps its old effect on labels, views and column names; [upgrading](../docs/upgrading.md#what-older-data-lacks) lists it. | Old records replay to their old outcome. | The replay tests whose names end in `AtLevelTwo` |
+| [Table swap](bugs/table-swap-loses-loads.md) | At level 3, or for a copy that was loaded there, `REPLACE WITH TABLE` misses a load during the copy if none follows it. A copy through a file counts only from the load of that file. | Level 3 has no index of a table's first load. | none |
+| [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`; none for the range |
