@@ -36,3 +36,6 @@ because it imported an epoch offset of 0; a real adoption fences first.
 `StoredFormatTest` now starts a master on each stored fixture, and requires level 3 with the open pre-commit. The fixtures have no node data, so
 `StoppedUpgradeTest` does the rest with the real jars: a mixed cluster, a dead member that is dropped, and the commit of both kinds of pre-commit.
 It passed with 0.1.0 and with 0.2.0, in 25 s each.
+
+The promise check's part `disks-level-2` became `disks-adopted`. Its first run failed, because it also expected a small pre-commit to survive the loss of all disks, and such a tier
+does not journal those. That load is removed from this part; the part `disks` has the same check.

@@ -74,7 +74,7 @@ def check_one_remaining_copy():
 
 
 def check_lost_copies():
-    journaled, staged = Precommit("journaled", JOURNALED), Precommit("lost", STAGED)
+    staged = Precommit("lost", STAGED)
     replace_disks(INITIAL_NODES + VOTERS)
     reply = staged.send_operation("commit")
     check_equal(
@@ -82,7 +82,6 @@ def check_lost_copies():
         (reply.get("status"), reply.get("state")),
         ("Fail", "PRECOMMITTED"),
     )
-    journaled.check_commit()
     check_equal("abort", staged.send_operation("abort").get("status"), "Success")
     Precommit(staged.label, STAGED).check_commit()
 
