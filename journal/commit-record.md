@@ -98,6 +98,20 @@ Questions for a second reader: whether a companion needs its own lineage after a
 ## Evidence
 
 The simulator ran 300 seeds without a violation. They committed 3,084 transactions of two tables, and refused 1,026 for a name, 1,455 for a predecessor and 1,051 for a job.
+Seven defects were injected into replay, one at a time, and each was found within 20 seeds:
+
+| Defect | Rule | Seeds of 20 |
+|---|---|---|
+| The predecessor is ignored | `S4` | 3 |
+| Table names are ignored | `S4` | 5 |
+| A read version of the second table is ignored | `S4` | 6 |
+| The second table needs no staged majority | `S4` | 3 |
+| Source offsets are not compared | `S15` | 6 |
+| The step is not compared | `S15` | 3 |
+| `Visible` skips the second table | `S6` | 6 |
+
+In `CommitBenchmark`, replaying the two records of a load took 20 to 36 µs of CPU (median 27), and 17 to 33 µs (median 23) in release 0.3.0: three alternating runs of
+four layouts on a shared machine, with labels that carry no names. No statement writes several tables yet, so such a commit has not run on real nodes, nor through a recovery from them.
 
 Adding two-table commits and jobs to `ManifestRoundTripTest` changed its random histories, and it found two older defects in exported labels. A label of a journaled pre-commit was imported as visible while its shared
 transaction was still unpublished. And a dropped table's label could be exported for a table that had joined its lineage before the load, whose retry was then told `FINISHED`. Both are fixed.

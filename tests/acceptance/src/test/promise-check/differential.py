@@ -153,7 +153,7 @@ def mutate_tables():
         )
     elif action == 9:
         apply_statement(
-            "ALTER TABLE t REPLACE WITH TABLE v",
+            "ALTER TABLE t REPLACE WITH TABLE v PROPERTIES ('discard_concurrent_loads' = 'true')",
             "ALTER TABLE t RENAME TO z",
             "ALTER TABLE v RENAME TO t",
             "ALTER TABLE z RENAME TO v",

@@ -98,7 +98,11 @@ run_race(
 run_race(
     "recovered_database", ["DROP DATABASE races", "RECOVER DATABASE races"], deletes_rows=False
 )
-run_race("swapped", ["ALTER TABLE {} REPLACE WITH TABLE swapped_other"], deletes_rows=False)
+run_race(
+    "swapped",
+    ["ALTER TABLE {} REPLACE WITH TABLE swapped_other PROPERTIES ('discard_concurrent_loads'='true')"],
+    deletes_rows=False,
+)
 run_sql("DROP DATABASE races FORCE")
 print(dict(totals))
 sys.exit(totals["violations"] > 0)

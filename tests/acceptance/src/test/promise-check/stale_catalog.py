@@ -17,7 +17,9 @@ pid = get_pid(VOTERS[follower])
 run_sql(f"CREATE DATABASE {DATABASE}", master)
 run_sql(f"USE {DATABASE}", master)
 CASES = {
-    "replace": ["ALTER TABLE {t} REPLACE WITH TABLE {t}_other"],
+    "replace": [
+        "ALTER TABLE {t} REPLACE WITH TABLE {t}_other PROPERTIES ('discard_concurrent_loads' = 'true')"
+    ],
     "rename": [
         "ALTER TABLE {t} RENAME {t}_x",
         "ALTER TABLE {t}_other RENAME {t}",

@@ -7,6 +7,7 @@ import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -99,6 +100,18 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
         executeCommand(Command.newBuilder().addSteps(createDrop("q")).addSteps(createDrop("p")));
 
     assertThat(outcome.getErrorMessage()).contains("pre-committed");
+    assertThat(listPartitions()).hasSize(2);
+  }
+
+  @Test
+  void refusesJobUpdateBesideSteps() {
+    createPartitions();
+    Command.Builder command =
+        Command.newBuilder()
+            .addSteps(createDrop("q"))
+            .addJobUpdates(JobUpdate.newBuilder().setJobId(1).setExpectedStep(1));
+
+    assertThat(executeCommand(command).getErrorMessage()).contains("job_updates");
     assertThat(listPartitions()).hasSize(2);
   }
 

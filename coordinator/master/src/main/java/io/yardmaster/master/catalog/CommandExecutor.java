@@ -156,6 +156,11 @@ public final class CommandExecutor {
                 .build());
       }
       List<CommandRecord> records = new ArrayList<>();
+      if (request.getCommand().getJobUpdatesCount() > 0) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_ARGUMENT,
+            "A command with steps must have its job_updates in one of the steps");
+      }
       // No other command is in flight beside steps, so an earlier attempt is in the history.
       if (masterContext
           .getTransactionStore()

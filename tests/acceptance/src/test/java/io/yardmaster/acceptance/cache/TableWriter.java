@@ -118,7 +118,7 @@ record TableWriter(GeneratedTable table, CoordinatorClient client, RandomGenerat
           executeSql("INSERT OVERWRITE TABLE $table SELECT * FROM $table WHERE hub <> 1");
       case SWAP_TABLE ->
           executeSql(
-              "ALTER TABLE $table REPLACE WITH TABLE %s_spare PROPERTIES ('swap' = 'true')"
+              "ALTER TABLE $table REPLACE WITH TABLE %s_spare PROPERTIES ('swap' = 'true', 'discard_concurrent_loads' = 'true')"
                   .formatted(table.name()));
     }
   }

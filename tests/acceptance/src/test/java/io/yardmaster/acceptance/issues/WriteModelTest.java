@@ -195,7 +195,10 @@ class WriteModelTest {
     String force = random.nextInt(3) == 0 ? " FORCE" : "";
     Runnable clearPartition = () -> liveRows.values().removeIf(row -> row.partition() == partition);
     switch (random.nextInt(11)) {
-      case 0 -> runSql("ALTER TABLE live REPLACE WITH TABLE staging", this::swapTables);
+      case 0 ->
+          runSql(
+              "ALTER TABLE live REPLACE WITH TABLE staging PROPERTIES ('discard_concurrent_loads' = 'true')",
+              this::swapTables);
       case 1 -> swapByRenames();
       case 2 ->
           runSql(
