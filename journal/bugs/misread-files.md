@@ -9,5 +9,5 @@
 - **Fix.** `CsvHeader` and `CsvRowReader` refuse CR or LF outside quotes in those places, a skipped line that is the whole body, first lines in which half
   of the bytes look like UTF-16, and a last skipped line or header row that names no column and whose numbers and dates fit.
 - **Cost.** `skip_lines` can no longer resume a file in the middle. A value that ends its row with a line break needs quotes, unless a custom `line_delimiter` has occurred.
-- **Limit.** If all columns are text, a header cannot be told from a row, and a table of one text column takes any separator as data.
+- **Limit.** If all columns are text, a header cannot be told from a row, and a table of one text column takes any separator as data unless a header line names that column.
 - **Test.** `InputFormatTest.refusesBodyWithAnotherLineDelimiter`, `refusesWideEncodingWithoutByteOrderMark` and `IgnoredInputTest.skipsNoValidRowAsHeader`.
