@@ -232,7 +232,10 @@ final class ProductionBenchmark implements AutoCloseable {
   }
 
   private TrafficResult measureWindow(Schedule schedule, List<CompletableFuture<Void>> generators) {
-    CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
+    // Overloaded coordinators take seconds to answer, which must not delay the meters.
+    CompletableFuture<CacheCounters> initialCacheCounters =
+        CompletableFuture.supplyAsync(
+            () -> CacheCounters.fetch(deployment.coordinators()), Thread::startVirtualThread);
     Map<String, ResourceMeter> meters = deployment.startResourceMeters();
     Optional<TimeMeter> timeMeter =
         deployment instanceof Deployment.Local local
@@ -248,7 +251,8 @@ final class ProductionBenchmark implements AutoCloseable {
         Progress.printCounts(loads.getLog(), queries.getLog(), nodeMonitor);
       }
       Optional<TimeMeter.Usage> timeUsage =
-          timeMeter.map(meter -> meter.measureUsage(loads.getLog().getRowCount()));
+          timeMeter.map(
+              meter -> meter.measureUsage(loads.getLog().getRowCount() / schedule.getSeconds()));
       List<NodeMonitor.Sample> nodeSamples = nodeMonitor.getSamples();
       Map<String, Long> nodeTotals = nodeMonitor.getTotals();
       Map<String, ResourceMeter.Usage> usage =
@@ -276,7 +280,8 @@ final class ProductionBenchmark implements AutoCloseable {
           LoadVolume.summarizeCategories(loads.listSamples(), schedule));
       report.putSection(
           "cache_hit_rate",
-          CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
+          CacheCounters.fetch(deployment.coordinators())
+              .computeHitRateSince(initialCacheCounters.join()));
       report.putSection("node_counters", nodeTotals);
       report.putSection("resources", usage);
       timeUsage.ifPresent(time -> report.putSection("time", time));

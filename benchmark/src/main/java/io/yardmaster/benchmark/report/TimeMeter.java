@@ -64,7 +64,7 @@ public final class TimeMeter {
     initialWrittenBytes = readWrittenBytes();
   }
 
-  public Usage measureUsage(long rowCount) {
+  public Usage measureUsage(double rowsPerSecond) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     Map<String, Double> machineShares = readMachineTicks();
     machineShares.replaceAll(
@@ -88,7 +88,7 @@ public final class TimeMeter {
     coresByPool.values().removeIf(poolCores -> poolCores < MIN_LISTED_CORES);
     return new Usage(
         machineShares,
-        cores * seconds * 1e6 / rowCount,
+        cores * 1e6 / rowsPerSecond,
         coresByPool,
         coresByCoordinator,
         measureCores(nodeMeters, seconds).stream().sorted().toList(),

@@ -47,6 +47,10 @@ public final class LoadTraffic implements AutoCloseable {
   public static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(2);
   private static final long MIN_LEAD_NANOS = 700_000_000;
+
+  /** In one burst, the bodies of a checkpoint would take several cores and delay all others. */
+  private static final long CHECKPOINT_GENERATION_NANOS = 2_000_000_000;
+
   private static final double GENERATED_BYTES_PER_SECOND = 150e6;
   private static final int PRELOAD_CONCURRENCY = 12;
 
@@ -144,7 +148,9 @@ public final class LoadTraffic implements AutoCloseable {
 
   /** Returns how long before the warm-up {@link #generateLoads} has to start. */
   public static long getLeadNanos(LoadStream stream) {
-    return MIN_LEAD_NANOS + (long) (1e9 * stream.maxLoadBytes() / GENERATED_BYTES_PER_SECOND);
+    return MIN_LEAD_NANOS
+        + (stream.arrivals() == LoadStream.Arrivals.CHECKPOINTS ? CHECKPOINT_GENERATION_NANOS : 0)
+        + (long) (1e9 * stream.maxLoadBytes() / GENERATED_BYTES_PER_SECOND);
   }
 
   /** Schedules the loads of {@code stream}, and returns shortly before the last is due. */
@@ -222,9 +228,11 @@ public final class LoadTraffic implements AutoCloseable {
           stream.loadsPerSecond()
               * CHECKPOINT_INTERVAL.toSeconds()
               * schedule.getLoadRateFactor(nanos);
-      Schedule.waitUntil(nanos - intervalNanos - getLeadNanos(stream));
+      long generationNanos = nanos - intervalNanos - getLeadNanos(stream);
+      long stepNanos = (long) (CHECKPOINT_GENERATION_NANOS / Math.max(1, dueLoadCount));
       Map<Dataset, List<CompletableFuture<Precommit>>> jobs = new HashMap<>();
-      for (; dueLoadCount >= 1; dueLoadCount--) {
+      for (; dueLoadCount >= 1; dueLoadCount--, generationNanos += stepNanos) {
+        Schedule.waitUntil(generationNanos);
         LoadSpec spec = stream.generator().apply(random);
         RandomGenerator keyRandom = random.split();
         if (histories.containsKey(spec.dataset())) {

@@ -49,7 +49,7 @@ public final class MixedWorkload implements Workload {
   private static final int UPSERT_DAY_COUNT = 3;
 
   /** Enough keys that updates find unlocked ones, also beside the loads of an open checkpoint. */
-  private static final double PRELOAD_SECONDS = 7;
+  private static final double PRELOAD_SECONDS = 8;
 
   /** The keys of a few large loads, which can arrive together also at a low rate. */
   private static final int SPARE_KEY_COUNT = 8000;
