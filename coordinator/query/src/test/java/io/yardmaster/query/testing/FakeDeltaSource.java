@@ -53,7 +53,7 @@ public final class FakeDeltaSource implements DeltaSource {
   }
 
   @Override
-  public DeltaSource.Subscription subscribe(long partitionId) {
+  public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
     subscriptionCount.incrementAndGet();
     return subscriptionCount::decrementAndGet;
   }

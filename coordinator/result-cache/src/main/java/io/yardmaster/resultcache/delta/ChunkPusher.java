@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** Sends written chunks to the peers that need them: once, and only while memory is free (S13). */
 final class ChunkPusher {
@@ -32,15 +34,25 @@ final class ChunkPusher {
   }
 
   /** Call it on the event loop. */
-  void pushChunk(WrittenChunk chunk) {
-    if (!subscriptions.hasSubscriber(chunk.partitionId())) {
+  void pushChunk(ReceivedWrite chunk) {
+    long partitionId = chunk.chunks().getFirst().partitionId();
+    if (!subscriptions.hasSubscriber(partitionId)) {
       return;
     }
-    Set<String> addresses = new TreeSet<>(subscriptions.listSubscribedPeers(chunk.partitionId()));
-    context.findRemoteOwner(chunk.partitionId()).ifPresent(addresses::add);
+    Set<String> addresses = new TreeSet<>(subscriptions.listSubscribedPeers(partitionId));
+    context.findRemoteOwner(partitionId).ifPresent(addresses::add);
     if (!addresses.isEmpty()) {
-      context.runWithMemory(
-          ReceivedWrite.getRetainedBytes(chunk), () -> sendRequest(encodeChunk(chunk), addresses));
+      IntPredicate isNeeded = subscriptions.findNeededColumns(partitionId);
+      // Only the narrow copy is reserved, since the call may take much longer than the copying.
+      var _ =
+          CompletableFuture.supplyAsync(
+                  () -> chunk.retainColumns(isNeeded),
+                  context.getRowExecutor(chunk.retainedBytes()))
+              .thenCompose(
+                  needed ->
+                      context.runWithMemory(
+                          needed.retainedBytes(),
+                          () -> sendRequest(encodeChunk(needed), addresses)));
     }
   }
 
@@ -58,12 +70,17 @@ final class ChunkPusher {
   private CompletableFuture<DeltaAcknowledgment> receiveChunk(
       PushRequest request, PartitionLogs logs) {
     return CompletableFuture.supplyAsync(
-            () -> decodeChunk(request), context.getRowExecutor(request.getSerializedSize()))
+            () ->
+                ReceivedWrite.ofChunk(
+                    decodeChunk(request),
+                    ImmutableSet.copyOf(request.getRows().getOmittedColumnIdsList())),
+            context.getRowExecutor(request.getSerializedSize()))
         .thenAcceptAsync(logs::addChunk, context.loop())
         .thenApply(_ -> DeltaAcknowledgment.getDefaultInstance());
   }
 
-  private static PushRequest encodeChunk(WrittenChunk chunk) {
+  private static PushRequest encodeChunk(ReceivedWrite write) {
+    WrittenChunk chunk = write.chunks().getFirst();
     PushRequest.Builder request =
         PushRequest.newBuilder().setTxnId(chunk.txnId()).setPartitionId(chunk.partitionId());
     switch (chunk) {
@@ -74,6 +91,7 @@ final class ChunkPusher {
               .setChunkIndex(rows.chunkIndex())
               .addAllColumns(rows.columns())
               .setPartial(rows.partial())
+              .addAllOmittedColumnIds(write.omittedColumnIds())
               .setBatch(BatchCodec.encode(rows.batch()));
     }
     return request.build();

@@ -1,5 +1,8 @@
 package io.yardmaster.resultcache.delta;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.yardmaster.cluster.LazyBatches;
 import io.yardmaster.cluster.WrittenChunk;
@@ -11,29 +14,38 @@ import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Rows together with the definitions of their columns. Threads may share it.
  *
  * @param batchBytes the memory of {@code batch}, so that accounting reads no lazy column
+ * @param omittedColumnIds the written columns whose values were discarded, and so are unknown
  */
-record ColumnRows(List<Column> columns, Batch batch, long batchBytes) {
+record ColumnRows(
+    List<Column> columns, Batch batch, long batchBytes, ImmutableSet<Integer> omittedColumnIds) {
   /** The objects around the arrays of one column. */
   private static final long COLUMN_OVERHEAD_BYTES = 160;
 
+  /** The slots of one id in a set. */
+  static final long OMITTED_COLUMN_BYTES = 16;
+
   ColumnRows(List<Column> columns, Batch batch) {
-    this(columns, batch, batch.getRetainedBytes());
+    this(columns, batch, batch.getRetainedBytes(), ImmutableSet.of());
   }
 
   /** Returns the rows of {@code chunks}, which have the same columns, and copies none so far. */
-  static ColumnRows ofChunks(List<WrittenChunk.Rows> chunks) {
+  static ColumnRows ofChunks(
+      List<WrittenChunk.Rows> chunks, ImmutableSet<Integer> omittedColumnIds) {
     return new ColumnRows(
         chunks.getFirst().columns(),
         LazyBatches.concatenate(chunks.stream().flatMap(chunk -> chunk.pages().stream()).toList()),
-        chunks.stream().mapToLong(WrittenChunk.Rows::retainedBytes).sum());
+        chunks.stream().mapToLong(WrittenChunk.Rows::retainedBytes).sum(),
+        omittedColumnIds);
   }
 
   static long estimateBytes(long batchBytes, List<Column> columns) {
@@ -81,6 +93,36 @@ record ColumnRows(List<Column> columns, Batch batch, long batchBytes) {
     return findColumn(columns, column.getColumnId()) >= 0;
   }
 
+  boolean canSelectColumns(List<Column> selectedColumns) {
+    return omittedColumnIds.isEmpty()
+        || selectedColumns.stream()
+            .noneMatch(column -> omittedColumnIds.contains(column.getColumnId()));
+  }
+
+  /**
+   * Returns rows that retain the values of only those columns whose id satisfies {@code isKept}.
+   */
+  ColumnRows retainColumns(IntPredicate isKept) {
+    List<Column> keptColumns = new ArrayList<>();
+    ImmutableSet.Builder<Integer> omittedIds =
+        ImmutableSet.<Integer>builder().addAll(omittedColumnIds);
+    for (Column column : columns) {
+      if (isKept.test(column.getColumnId())) {
+        keptColumns.add(column);
+      } else {
+        omittedIds.add(column.getColumnId());
+      }
+    }
+    return keptColumns.size() == columns.size()
+        ? this
+        : new ColumnRows(keptColumns, selectColumns(keptColumns))
+            .withOmittedColumns(omittedIds.build());
+  }
+
+  ColumnRows withOmittedColumns(ImmutableSet<Integer> columnIds) {
+    return new ColumnRows(columns, batch, batchBytes, columnIds);
+  }
+
   /** Returns the given columns. One that the rows lack has its default value (R5). */
   Batch selectColumns(List<Column> selectedColumns) {
     return Batch.of(
@@ -88,7 +130,7 @@ record ColumnRows(List<Column> columns, Batch batch, long batchBytes) {
   }
 
   long getRetainedBytes() {
-    return estimateBytes(batchBytes, columns);
+    return estimateBytes(batchBytes, columns) + OMITTED_COLUMN_BYTES * omittedColumnIds.size();
   }
 
   private Vector getVector(Column column) {
@@ -96,6 +138,10 @@ record ColumnRows(List<Column> columns, Batch batch, long batchBytes) {
     if (index >= 0) {
       return batch.getColumn(index);
     }
+    checkState(
+        !omittedColumnIds.contains(column.getColumnId()),
+        "The values of columnId=%s were discarded",
+        column.getColumnId());
     Object defaultValue = Values.fromLiteral(column.getDefaultValue(), column.getType());
     return Vector.of(column.getType(), defaultValue).repeat(0, batch.getRowCount());
   }

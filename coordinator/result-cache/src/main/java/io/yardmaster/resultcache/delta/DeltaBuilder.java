@@ -25,8 +25,11 @@ import org.slf4j.LoggerFactory;
 final class DeltaBuilder {
   private static final Logger logger = LoggerFactory.getLogger(DeltaBuilder.class);
 
-  /** Beyond so many reads at once, a reader is better served by a scan. */
+  /** Beyond so many reads, a reader is better served by a scan. */
   private static final int MAX_READ_COUNT = 32;
+
+  /** The keys, replies, images and deltas of a read, for each column of each written row. */
+  private static final long READ_BYTES_PER_VALUE = 80;
 
   private final DeltaContext context;
   private final PartitionLogs logs;
@@ -54,24 +57,31 @@ final class DeltaBuilder {
 
   private CompletableFuture<Void> buildMissingDeltas(DeltaRange range, ReadHints hints) {
     Table table = context.findTable(range.partitionId());
-    List<VisibleWrite> writes = findWrites(range);
-    List<List<VisibleWrite>> groups = table == null ? List.of() : groupWrites(table, writes);
-    if (table == null || groups.size() > MAX_READ_COUNT) {
-      return CompletableFuture.allOf();
+    CompletableFuture<Void> result = CompletableFuture.allOf();
+    if (table == null) {
+      return result;
     }
-    // Each group reads its own versions. However many keys it has, it costs at most one scan.
-    return CompletableFuture.allOf(
-            groups.stream()
-                .map(group -> buildGroup(table, group, hints))
-                .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(
-            failure -> {
-              logger.info(
-                  "Cannot read the changed rows of partitionId={}: {}",
-                  range.partitionId(),
-                  YardmasterException.from(failure).getMessage());
-              return null;
-            });
+    long valuesPerRow = table.getKeyColumns().size() + (long) hints.getColumns().size();
+    List<List<List<VisibleWrite>>> rounds =
+        splitWrites(
+                findWrites(range), logs.getWorkingBytes() / (READ_BYTES_PER_VALUE * valuesPerRow))
+            .stream()
+            .filter(writes -> writes.getFirst().change().version() <= range.toVersion())
+            .map(writes -> groupWrites(table, writes))
+            .toList();
+    if (rounds.stream().mapToInt(List::size).sum() <= MAX_READ_COUNT) {
+      for (List<List<VisibleWrite>> groups : rounds) {
+        result = result.thenCompose(_ -> buildGroups(table, groups, hints));
+      }
+    }
+    return result.exceptionally(
+        failure -> {
+          logger.info(
+              "Cannot read the changed rows of partitionId={}: {}",
+              range.partitionId(),
+              YardmasterException.from(failure).getMessage());
+          return null;
+        });
   }
 
   /** A read takes the later versions along, so that slow reads cannot fall ever further behind. */
@@ -87,6 +97,30 @@ final class DeltaBuilder {
                   range.columns())));
     }
     return writes;
+  }
+
+  /** Returns runs of at most {@code maxRowCount} rows, or of one write. */
+  private static List<List<VisibleWrite>> splitWrites(List<VisibleWrite> writes, long maxRowCount) {
+    List<List<VisibleWrite>> runs = new ArrayList<>();
+    long rowCount = 0;
+    for (VisibleWrite write : writes) {
+      rowCount += write.change().rowCount();
+      if (runs.isEmpty() || rowCount > maxRowCount) {
+        runs.add(new ArrayList<>());
+        rowCount = write.change().rowCount();
+      }
+      runs.getLast().add(write);
+    }
+    return runs;
+  }
+
+  /** Each group reads its own versions. However many keys it has, it costs at most one scan. */
+  private CompletableFuture<Void> buildGroups(
+      Table table, List<List<VisibleWrite>> groups, ReadHints hints) {
+    return CompletableFuture.allOf(
+        groups.stream()
+            .map(group -> buildGroup(table, group, hints))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> buildGroup(

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.metadata.Feature;
@@ -11,6 +12,7 @@ import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +29,15 @@ final class DeltaFetcher {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final DeltaContext context;
+  private final Subscriptions subscriptions;
   private final PartitionLogs logs;
   private final DeltaBuilder builder;
   private final Counter fetchCounter;
 
-  DeltaFetcher(DeltaContext context, PartitionLogs logs, DeltaBuilder builder) {
+  DeltaFetcher(
+      DeltaContext context, Subscriptions subscriptions, PartitionLogs logs, DeltaBuilder builder) {
     this.context = context;
+    this.subscriptions = subscriptions;
     this.logs = logs;
     this.builder = builder;
     fetchCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.fetches");
@@ -90,10 +95,15 @@ final class DeltaFetcher {
             image -> image.getPartition(range.partitionId()).visibleVersion() >= range.toVersion(),
             CATCH_UP_TIMEOUT)
         .thenComposeAsync(_ -> builder.buildDeltas(range), context.loop())
-        .thenCompose(_ -> encodeReply(logs.findDeltas(range)));
+        .thenComposeAsync(_ -> encodeReply(range), context.loop());
   }
 
-  private CompletableFuture<FetchDeltasReply> encodeReply(List<StoredDelta> deltas) {
+  private CompletableFuture<FetchDeltasReply> encodeReply(DeltaRange range) {
+    List<StoredDelta> deltas = logs.findDeltas(range);
+    IntPredicate isNeeded =
+        subscriptions
+            .findNeededColumns(range.partitionId())
+            .or(columnId -> ColumnRows.findColumn(range.columns(), columnId) >= 0);
     long byteCount = deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum();
     return context.runWithMemory(
         Math.min(byteCount, DeltaContext.MAX_MESSAGE_BYTES),
@@ -101,7 +111,7 @@ final class DeltaFetcher {
           FetchDeltasReply.Builder reply = FetchDeltasReply.newBuilder();
           long replyBytes = 0;
           for (StoredDelta delta : deltas) {
-            EncodedDelta encoded = encodeDelta(delta);
+            EncodedDelta encoded = encodeDelta(delta.retainColumns(isNeeded));
             replyBytes += encoded.getSerializedSize();
             if (replyBytes > DeltaContext.MAX_MESSAGE_BYTES) {
               break;
@@ -118,6 +128,7 @@ final class DeltaFetcher {
         .setTxnId(delta.txnId())
         .addAllColumns(delta.added().columns())
         .setHasAllColumns(delta.hasAllColumns())
+        .addAllOmittedColumnIds(delta.added().omittedColumnIds())
         .setReadNanos(context.getImage().supports(Feature.DELTA_READ_COSTS) ? delta.readNanos() : 0)
         .setRemoved(BatchCodec.encode(delta.removed().batch()))
         .setAdded(BatchCodec.encode(delta.added().batch()))
@@ -130,7 +141,8 @@ final class DeltaFetcher {
         delta.getTxnId(),
         delta.getHasAllColumns(),
         ColumnRows.decode(delta.getColumnsList(), List.of(delta.getRemoved())),
-        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getAdded())),
+        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getAdded()))
+            .withOmittedColumns(ImmutableSet.copyOf(delta.getOmittedColumnIdsList())),
         delta.getReadNanos());
   }
 }

@@ -23,11 +23,11 @@ public interface DeltaSource {
   }
 
   /**
-   * Collects the partition's deltas, for as long as memory allows. That includes the transactions
-   * in flight and the versions of the last seconds, so the caller can scan its pinned version at
-   * once.
+   * Collects the partition's deltas with {@code columns}, for as long as memory allows. That
+   * includes the transactions in flight and the versions of the last seconds, so the caller can
+   * scan its pinned version at once.
    */
-  Subscription subscribe(long partitionId);
+  Subscription subscribe(long partitionId, List<Column> columns);
 
   /**
    * Returns one delta with {@code columns} for each version in {@code (fromVersion, toVersion]}, in

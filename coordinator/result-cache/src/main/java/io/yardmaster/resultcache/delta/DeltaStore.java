@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -20,11 +21,12 @@ import org.slf4j.LoggerFactory;
 /**
  * One coordinator's {@link DeltaSource}.
  *
- * <p>The writer of a transaction pushes its rows to the subscribers while the nodes stage them, and
- * replay tells each coordinator which version they became. For a DUPLICATE table that is the delta.
- * Upserts and delete predicates also need the stored rows that they remove, which the table's owner
- * reads from the nodes once for all coordinators. A delta that the owner lacks is computed here or
- * fetched from any other peer. Everything may be lost at any time, and is then a gap (S13).
+ * <p>The writer of a transaction pushes the subscribed columns of its rows while the nodes stage
+ * them, and replay tells each coordinator which version they became. For a DUPLICATE table that is
+ * the delta. Upserts and delete predicates also need the stored rows that they remove, which the
+ * table's owner reads from the nodes once for all coordinators. A delta that the owner lacks is
+ * computed here or fetched from any other peer. Everything may be lost at any time, and is then a
+ * gap (S13).
  */
 public final class DeltaStore implements DeltaSource {
   private static final Logger logger = LoggerFactory.getLogger(DeltaStore.class);
@@ -52,11 +54,11 @@ public final class DeltaStore implements DeltaSource {
       Executor workers,
       TabletScanner scanner) {
     context = new DeltaContext(cluster, loop, workers, admission.getMemory(MemoryShare.DELTAS));
-    logs = new PartitionLogs(context);
     subscriptions = new Subscriptions(context);
+    logs = new PartitionLogs(context, subscriptions);
     pusher = new ChunkPusher(context, subscriptions, logs);
     builder = new DeltaBuilder(context, logs, scanner);
-    fetcher = new DeltaFetcher(context, logs, builder);
+    fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
     prefetcher = new Prefetcher(context, this::loadDeltas);
     loadQueue = new PartitionTaskQueue(loop);
     gapCounter = cluster.meterRegistry().counter("yardmaster.deltas.gaps");
@@ -66,8 +68,8 @@ public final class DeltaStore implements DeltaSource {
   }
 
   @Override
-  public DeltaSource.Subscription subscribe(long partitionId) {
-    return subscriptions.subscribe(partitionId);
+  public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
+    return subscriptions.subscribe(partitionId, columns);
   }
 
   @Override
@@ -154,8 +156,7 @@ public final class DeltaStore implements DeltaSource {
   private void runMaintenance() {
     context.loop().schedule(Subscriptions.RENEWAL_INTERVAL, this::runMaintenance);
     subscriptions.renewLeases();
-    logs.removeExpiredEntries(subscriptions::hasSubscriber);
-    logs.removeUnusedCosts(subscriptions::hasLocalSubscriber);
+    logs.removeExpiredEntries();
     builder.removeUnusedHints(subscriptions::hasSubscriber);
     prefetcher.checkTimeouts(subscriptions::hasLocalSubscriber);
   }
@@ -173,8 +174,9 @@ public final class DeltaStore implements DeltaSource {
     }
 
     private void addChunk(WrittenChunk chunk) {
-      if (logs.addChunk(chunk)) {
-        pusher.pushChunk(chunk);
+      ReceivedWrite received = ReceivedWrite.ofChunk(chunk, ImmutableSet.of());
+      if (logs.addChunk(received)) {
+        pusher.pushChunk(received);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -30,6 +31,9 @@ final class NodeReader {
   private static final int KEYS_PER_SCAN = 256;
 
   private static final int MAX_CONCURRENT_SCANS = 48;
+
+  /** A key in the hash table, in the sorted values of the seeks, and in the plan. */
+  private static final long PLANNING_BYTES_PER_KEY = 128;
 
   /** Twice the usual time. It bounds the charge, since elapsed time includes waits for a core. */
   private static final long MAX_NANOS_PER_ROW = 400;
@@ -69,13 +73,20 @@ final class NodeReader {
   /** Returns the delta of each of {@code writes}, which are consecutive versions. */
   CompletableFuture<List<StoredDelta>> readUpserts(
       Table table, List<VisibleWrite.Rows> writes, ReadHints hints) {
-    long writtenBytes = writes.stream().mapToLong(write -> write.rows().getRetainedBytes()).sum();
+    // An earlier reader's column may have lost its subscriber, and so its values.
+    List<Column> columns =
+        hints.getColumns().stream()
+            .filter(column -> Iterables.all(writes, write -> write.hasColumns(List.of(column))))
+            .toList();
+    long keyBytes =
+        writes.stream().mapToLong(write -> write.change().rowCount()).sum()
+            * PLANNING_BYTES_PER_KEY;
     Reservation imageMemory = new Reservation(context.memory());
     return context
         .runWithMemory(
-            writtenBytes,
+            keyBytes,
             () -> {
-              KeyImages images = new KeyImages(table, hints.getColumns(), writes, imageMemory);
+              KeyImages images = new KeyImages(table, columns, writes, imageMemory);
               Partition before = writes.getFirst().change().before();
               KeySeekPlan plan =
                   new KeySeekPlan(
@@ -86,7 +97,7 @@ final class NodeReader {
                       images.getKeys(),
                       hints.getMinPrefixLength());
               CompletableFuture<ScannedRows> beforeRows = readKeys(before, plan, hints);
-              Executor executor = context.getRowExecutor(writtenBytes);
+              Executor executor = context.getRowExecutor(keyBytes);
               return RowFolder.canFold(table)
                   ? beforeRows.thenApplyAsync(
                       read -> divideCost(images.foldWrites(read.rows()), read.nodeNanos()),

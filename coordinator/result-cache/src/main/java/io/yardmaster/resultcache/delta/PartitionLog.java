@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,9 @@ final class PartitionLog {
   private final SequencedMap<Long, PendingWrite> pendingWritesByTxnId = new LinkedHashMap<>();
   private long retainedBytes;
 
+  /** The versions up to this one have had their unneeded columns discarded. */
+  private long narrowedVersion;
+
   /** {@code sizeListener} gets each change of {@link #getRetainedBytes}. */
   PartitionLog(DeltaContext context, LongConsumer sizeListener) {
     this.context = context;
@@ -76,18 +80,19 @@ final class PartitionLog {
   }
 
   /** Returns false if the chunk's write is too large to be kept. */
-  boolean addChunk(WrittenChunk chunk) {
+  boolean addChunk(ReceivedWrite received) {
+    WrittenChunk chunk = received.chunks().getFirst();
     Long versionNumber = versionsByTxnId.get(chunk.txnId());
     if (versionNumber != null) {
       Version version = requireNonNull(versions.get(versionNumber));
       if (version.change() != null && version.delta() == null) {
-        putWrite(version.change(), version.write().withChunk(chunk));
+        putWrite(version.change(), version.write().withChunk(received));
       }
       return true;
     }
 
     PendingWrite previous = removePendingWrite(chunk.txnId());
-    ReceivedWrite write = previous.write().withChunk(chunk);
+    ReceivedWrite write = previous.write().withChunk(received);
     boolean oversized = previous.oversized() || write.retainedBytes() > context.getMaxDeltaBytes();
     PendingWrite pending =
         new PendingWrite(
@@ -150,7 +155,7 @@ final class PartitionLog {
     for (Version version : getVersions(range)) {
       if (version.change() != null && !version.hasDelta(range.columns())) {
         VisibleWrite write = version.write().toVisibleWrite(version.change());
-        if (write != null) {
+        if (write != null && write.hasColumns(range.columns())) {
           writes.add(write);
         }
       }
@@ -183,6 +188,29 @@ final class PartitionLog {
             removeVersion(versionNumber);
           }
         });
+  }
+
+  boolean hasWideVersions() {
+    return versions.higherKey(narrowedVersion) != null;
+  }
+
+  /** Discards the columns that fail {@code isKept} from the versions that have {@code minAge}. */
+  void narrowVersions(IntPredicate isKept, Duration minAge) {
+    for (Map.Entry<Long, Version> entry : versions.tailMap(narrowedVersion, false).entrySet()) {
+      Version version = entry.getValue();
+      if (context.loop().nanoTime() - version.arrivalNanos() < minAge.toNanos()) {
+        return;
+      }
+      narrowedVersion = entry.getKey();
+      putVersion(
+          narrowedVersion,
+          new Version(
+              version.txnId(),
+              version.arrivalNanos(),
+              version.change(),
+              version.write().retainColumns(isKept),
+              version.delta() == null ? null : version.delta().retainColumns(isKept)));
+    }
   }
 
   /**

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Collections2;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Reservation;
-import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.metadata.replay.VersionChange;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 
 /**
  * The logs of all partitions, within the memory budget. Confined to the event loop, except where
@@ -39,21 +37,28 @@ final class PartitionLogs {
   private static final int MAX_BUDGET_PERCENT = 75;
 
   private final DeltaContext context;
+  private final Subscriptions subscriptions;
   private final Reservation reservation;
   private final Map<Long, PartitionLog> logsByPartitionId = new ConcurrentHashMap<>();
   private final Map<Long, Long> readNanosByPartitionId = new ConcurrentHashMap<>();
   private long retainedBytes;
   private long reservedBytes;
 
-  PartitionLogs(DeltaContext context) {
+  PartitionLogs(DeltaContext context, Subscriptions subscriptions) {
     this.context = context;
+    this.subscriptions = subscriptions;
     reservation = new Reservation(context.memory());
+  }
+
+  /** Returns the memory that the logs leave to pushes and reads. */
+  long getWorkingBytes() {
+    return context.memory().getLimit() * (100 - MAX_BUDGET_PERCENT) / 100;
   }
 
   /** Returns false if the chunk's write is too large to be kept. */
   @CanIgnoreReturnValue
-  boolean addChunk(WrittenChunk chunk) {
-    boolean isKept = getOrCreateLog(chunk.partitionId()).addChunk(chunk);
+  boolean addChunk(ReceivedWrite chunk) {
+    boolean isKept = getOrCreateLog(chunk.chunks().getFirst().partitionId()).addChunk(chunk);
     updateReservation();
     return isKept;
   }
@@ -73,11 +78,6 @@ final class PartitionLogs {
   /** Returns the nodes' time for the deltas that were added since the last call. Thread-safe. */
   long takeReadNanos(long partitionId) {
     return requireNonNullElse(readNanosByPartitionId.remove(partitionId), 0L);
-  }
-
-  /** The reads that only peers needed are no charge for a later entry of this coordinator. */
-  void removeUnusedCosts(LongPredicate hasLocalSubscriber) {
-    readNanosByPartitionId.keySet().removeIf(partitionId -> !hasLocalSubscriber.test(partitionId));
   }
 
   void discardWrite(VisibleWrite write) {
@@ -124,16 +124,26 @@ final class PartitionLogs {
     return log == null ? OptionalLong.empty() : log.findTxnId(version);
   }
 
-  void removeExpiredEntries(LongPredicate hasSubscriber) {
-    logsByPartitionId.forEach(
-        (partitionId, log) -> {
-          log.removeAbandonedWrites(ABANDONED_WRITE_TIMEOUT);
-          if (!hasSubscriber.test(partitionId)) {
-            log.removeVersionsOlderThan(UNSUBSCRIBED_RETENTION);
-          }
-        });
+  void removeExpiredEntries() {
+    logsByPartitionId.values().forEach(log -> log.removeAbandonedWrites(ABANDONED_WRITE_TIMEOUT));
+    removeUnsubscribedRows(UNSUBSCRIBED_RETENTION);
+    // The reads that only peers needed are no charge for a later entry of this coordinator.
+    readNanosByPartitionId
+        .keySet()
+        .removeIf(partitionId -> !subscriptions.hasLocalSubscriber(partitionId));
     logsByPartitionId.values().removeIf(log -> log.getRetainedBytes() == 0);
     updateReservation();
+  }
+
+  private void removeUnsubscribedRows(Duration minAge) {
+    logsByPartitionId.forEach(
+        (partitionId, log) -> {
+          if (!subscriptions.hasSubscriber(partitionId)) {
+            log.removeVersionsOlderThan(minAge);
+          } else if (log.hasWideVersions()) {
+            log.narrowVersions(subscriptions.findNeededColumns(partitionId), minAge);
+          }
+        });
   }
 
   private PartitionLog getOrCreateLog(long partitionId) {
@@ -160,7 +170,12 @@ final class PartitionLogs {
     Duration maxAge = Collections.max(Collections2.transform(logs, PartitionLog::getOldestAge));
     if (maxAge.compareTo(PROTECTED_AGE) > 0) {
       logs.forEach(log -> log.removeVersionsOlderThan(maxAge.dividedBy(8).multipliedBy(7)));
-    } else {
+      return;
+    }
+    // What only a future subscriber might need goes before what the present ones do need.
+    long targetBytes = retainedBytes / 8 * 7;
+    removeUnsubscribedRows(Duration.ZERO);
+    if (retainedBytes > targetBytes) {
       PartitionLog largest =
           Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
       largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);

@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.delta;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -33,6 +35,14 @@ final class RowFolder {
     for (int index = 0; index < columns.size(); index++) {
       keepsStoredValue[index] = write.partial() && !write.rows().hasColumn(columns.get(index));
     }
+    checkArgument(
+        !table.definition().hasDeleteMarkerColumnId()
+            || !write
+                .rows()
+                .omittedColumnIds()
+                .contains(table.definition().getDeleteMarkerColumnId()),
+        "The delete markers of version=%s were discarded",
+        write.change().version());
     int markerIndex =
         table.definition().hasDeleteMarkerColumnId()
             ? ColumnRows.findColumn(

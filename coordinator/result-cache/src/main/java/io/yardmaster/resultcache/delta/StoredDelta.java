@@ -3,11 +3,13 @@ package io.yardmaster.resultcache.delta;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A {@link Delta} with the columns of all its readers.
  *
- * @param hasAllColumns whether every other column, even one that is added later, has its default
+ * @param hasAllColumns whether every other column that is not omitted, even one that is added
+ *     later, has its default
  * @param readNanos this version's share of the time that nodes took to read the removed rows
  */
 record StoredDelta(
@@ -44,7 +46,19 @@ record StoredDelta(
   }
 
   boolean hasColumns(List<Column> columns) {
-    return hasAllColumns || columns.stream().allMatch(added::hasColumn);
+    return hasAllColumns
+        ? added.canSelectColumns(columns)
+        : columns.stream().allMatch(added::hasColumn);
+  }
+
+  /** Only appended rows can have columns that no reader has asked for. */
+  StoredDelta retainColumns(IntPredicate isKept) {
+    if (!hasAllColumns) {
+      return this;
+    }
+    ColumnRows kept = added.retainColumns(isKept);
+    return new StoredDelta(
+        version, txnId, hasAllColumns, ColumnRows.createEmpty(kept.columns()), kept, readNanos);
   }
 
   Delta selectColumns(List<Column> columns) {

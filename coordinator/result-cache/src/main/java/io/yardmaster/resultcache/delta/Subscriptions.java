@@ -1,15 +1,24 @@
 package io.yardmaster.resultcache.delta;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
 import io.yardmaster.resultcache.proto.SubscribeRequest;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +26,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which coordinators need the deltas of which partitions. Those of peers are leases, so a lost
- * message or a dead peer needs no other handling. Confined to the event loop, except for {@link
- * #subscribe} and {@link #listSubscribedPeers}.
+ * Which coordinators need which columns of the deltas of which partitions. Those of peers are
+ * leases, so a lost message or a dead peer needs no other handling. Confined to the event loop,
+ * except for {@link #subscribe} and {@link #listSubscribedPeers}.
  */
 final class Subscriptions {
   static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
@@ -36,13 +47,18 @@ final class Subscriptions {
           DeltaAcknowledgment.parser(),
           PeerTrafficClass.BULK);
 
+  /** {@code columnIds} is null if the peer needs all columns. */
+  private record Lease(long renewalNanos, @Nullable List<Integer> columnIds) {}
+
   private final DeltaContext context;
   private final Multiset<Long> localPartitionIds = ConcurrentHashMultiset.create();
 
-  /** The time of the last renewal, by the peer's address and the partition id. */
-  private final Map<String, Map<Long, Long>> renewalNanosByPeer = new ConcurrentSkipListMap<>();
+  private final Map<Long, Multiset<Integer>> localColumnIdsByPartitionId = new HashMap<>();
 
-  private final List<Long> unannouncedPartitionIds = new ArrayList<>();
+  /** By the peer's address and the partition id. */
+  private final Map<String, Map<Long, Lease>> leasesByPeer = new ConcurrentSkipListMap<>();
+
+  private final Set<Long> unannouncedPartitionIds = new LinkedHashSet<>();
 
   Subscriptions(DeltaContext context) {
     this.context = context;
@@ -54,14 +70,15 @@ final class Subscriptions {
             request -> CompletableFuture.supplyAsync(() -> addLeases(request), context.loop()));
   }
 
-  DeltaSource.Subscription subscribe(long partitionId) {
-    if (localPartitionIds.add(partitionId, 1) == 0) {
-      context.loop().execute(() -> announcePartition(partitionId));
-    }
+  DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
+    List<Integer> columnIds = columns.stream().map(Column::getColumnId).toList();
+    boolean isFirst = localPartitionIds.add(partitionId, 1) == 0;
+    context.loop().execute(() -> addColumns(partitionId, columnIds, isFirst));
     AtomicBoolean closed = new AtomicBoolean();
     return () -> {
       if (closed.compareAndSet(false, true)) {
         localPartitionIds.remove(partitionId);
+        context.loop().execute(() -> removeColumns(partitionId, columnIds));
       }
     };
   }
@@ -75,8 +92,35 @@ final class Subscriptions {
   }
 
   Set<String> listSubscribedPeers(long partitionId) {
-    return Maps.filterValues(renewalNanosByPeer, leases -> leases.containsKey(partitionId))
-        .keySet();
+    return Maps.filterValues(leasesByPeer, leases -> leases.containsKey(partitionId)).keySet();
+  }
+
+  /**
+   * Returns a thread-safe test of whether any subscriber needs the column with an id. The delta of
+   * an upsert also needs the key and the delete marker.
+   */
+  IntPredicate findNeededColumns(long partitionId) {
+    Table table = context.findTable(partitionId);
+    if (table == null || !context.getImage().supports(Feature.SUBSCRIBED_COLUMNS)) {
+      return _ -> true;
+    }
+    IntSet columnIds = new IntOpenHashSet(listLocalColumnIds(partitionId));
+    for (Map<Long, Lease> leases : leasesByPeer.values()) {
+      Lease lease = leases.get(partitionId);
+      if (lease != null) {
+        if (lease.columnIds() == null) {
+          return _ -> true;
+        }
+        columnIds.addAll(lease.columnIds());
+      }
+    }
+    if (table.definition().getKeyModel() != KeyModel.DUPLICATE) {
+      table.getKeyColumns().forEach(column -> columnIds.add(column.getColumnId()));
+    }
+    if (table.definition().hasDeleteMarkerColumnId()) {
+      columnIds.add(table.definition().getDeleteMarkerColumnId());
+    }
+    return columnIds::contains;
   }
 
   /** Renews this coordinator's leases, and ends the expired ones of its peers. */
@@ -84,10 +128,33 @@ final class Subscriptions {
     sendSubscriptions(localPartitionIds.elementSet());
 
     long nowNanos = context.loop().nanoTime();
-    for (Map<Long, Long> leases : renewalNanosByPeer.values()) {
-      leases.values().removeIf(renewalNanos -> nowNanos - renewalNanos > LEASE_DURATION.toNanos());
+    for (Map<Long, Lease> leases : leasesByPeer.values()) {
+      leases.values().removeIf(lease -> nowNanos - lease.renewalNanos() > LEASE_DURATION.toNanos());
     }
-    renewalNanosByPeer.values().removeIf(Map::isEmpty);
+    leasesByPeer.values().removeIf(Map::isEmpty);
+  }
+
+  private void addColumns(long partitionId, List<Integer> columnIds, boolean isFirstSubscription) {
+    if (isFirstSubscription || !listLocalColumnIds(partitionId).containsAll(columnIds)) {
+      announcePartition(partitionId);
+    }
+    localColumnIdsByPartitionId
+        .computeIfAbsent(partitionId, _ -> LinkedHashMultiset.create())
+        .addAll(columnIds);
+  }
+
+  private void removeColumns(long partitionId, List<Integer> columnIds) {
+    localColumnIdsByPartitionId.computeIfPresent(
+        partitionId,
+        (_, localIds) -> {
+          Multisets.removeOccurrences(localIds, columnIds);
+          return localIds.isEmpty() ? null : localIds;
+        });
+  }
+
+  private Set<Integer> listLocalColumnIds(long partitionId) {
+    Multiset<Integer> columnIds = localColumnIdsByPartitionId.get(partitionId);
+    return columnIds == null ? Set.of() : columnIds.elementSet();
   }
 
   /** A query subscribes to all its partitions at once, and they share one message. */
@@ -108,22 +175,35 @@ final class Subscriptions {
     if (partitionIds.isEmpty()) {
       return;
     }
-    SubscribeRequest request =
+    SubscribeRequest.Builder builder =
         SubscribeRequest.newBuilder()
             .setSubscriberAddress(context.getOwnAddress())
-            .addAllPartitionIds(partitionIds)
-            .build();
+            .addAllPartitionIds(partitionIds);
+    if (context.getImage().supports(Feature.SUBSCRIBED_COLUMNS)) {
+      for (long partitionId : builder.getPartitionIdsList()) {
+        builder.addColumnsBuilder().addAllColumnIds(listLocalColumnIds(partitionId));
+      }
+    }
+    SubscribeRequest request = builder.build();
     for (String address : context.cluster().listLivePeerAddresses()) {
       context.cluster().peerClient().call(address, SUBSCRIBE, request, RENEWAL_INTERVAL);
     }
   }
 
   private DeltaAcknowledgment addLeases(SubscribeRequest request) {
-    Long nowNanos = context.loop().nanoTime();
-    Map<Long, Long> leases =
-        renewalNanosByPeer.computeIfAbsent(
+    long nowNanos = context.loop().nanoTime();
+    Map<Long, Lease> leases =
+        leasesByPeer.computeIfAbsent(
             request.getSubscriberAddress(), _ -> new ConcurrentHashMap<>());
-    request.getPartitionIdsList().forEach(partitionId -> leases.put(partitionId, nowNanos));
+    for (int index = 0; index < request.getPartitionIdsCount(); index++) {
+      leases.put(
+          request.getPartitionIds(index),
+          new Lease(
+              nowNanos,
+              request.getColumnsCount() == 0
+                  ? null
+                  : request.getColumns(index).getColumnIdsList()));
+    }
     return DeltaAcknowledgment.getDefaultInstance();
   }
 }

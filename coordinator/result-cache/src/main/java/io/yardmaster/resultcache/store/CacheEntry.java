@@ -194,7 +194,7 @@ final class CacheEntry {
     account.beginBuild();
     if (requested instanceof MaintainedDefinition(ViewDefinition view)) {
       inputColumns = view.getInputColumns();
-      subscription = services.deltas().subscribe(key.partitionId());
+      subscription = services.deltas().subscribe(key.partitionId(), inputColumns);
     }
     Claim claim =
         new Claim(requireNonNullElse(replacement, requested), tablets, replacement != null);

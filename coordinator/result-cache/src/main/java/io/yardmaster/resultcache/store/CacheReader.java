@@ -80,7 +80,6 @@ public final class CacheReader implements AutoCloseable {
         long nowNanos = services.clock().nanoTime();
         entries.forEach(
             entry -> entry.getStatistics().recordHit(tablets.estimateScanCost(), nowNanos));
-        recordSavings(entries, tablets);
         return new CacheRead(index, getStates(entries, tablets), /* awaitsBuild= */ false);
       }
       // Deriving the other candidates is costly, and none has entries before the first has
@@ -135,7 +134,6 @@ public final class CacheReader implements AutoCloseable {
     if (!awaitsBuild || !shouldAwaitEntries(entries, tablets)) {
       return null;
     }
-    recordSavings(entries, tablets);
     hasAwaitedBuilds = true;
     if (!hasClaim) {
       services.metrics().sharedBuilds.increment();
@@ -195,11 +193,6 @@ public final class CacheReader implements AutoCloseable {
     return shouldAwait;
   }
 
-  private static void recordSavings(List<CacheEntry> entries, PartitionTablets tablets) {
-    long savedNanos = tablets.estimateScanNanos() / entries.size();
-    entries.forEach(entry -> entry.getAccount().recordSaving(savedNanos));
-  }
-
   private boolean isNew(List<EntryDefinition> candidate, PartitionTablets tablets) {
     List<HashCode> fingerprints = Lists.transform(candidate, EntryDefinition::getFingerprint);
     return !Collections.disjoint(newFingerprints, fingerprints)
@@ -244,8 +237,20 @@ public final class CacheReader implements AutoCloseable {
 
   private static List<CompletableFuture<Optional<EntryState>>> getStates(
       List<CacheEntry> entries, PartitionTablets tablets) {
-    return List.copyOf(
-        Lists.transform(
-            entries, entry -> entry.getState(tablets.getVersion(), tablets.estimateScanCost())));
+    long savedNanos = tablets.estimateScanNanos() / entries.size();
+    return List.copyOf(Lists.transform(entries, entry -> getState(entry, tablets, savedNanos)));
+  }
+
+  private static CompletableFuture<Optional<EntryState>> getState(
+      CacheEntry entry, PartitionTablets tablets, long savedNanos) {
+    CostAccount account = entry.getAccount();
+    CompletableFuture<Optional<EntryState>> state =
+        entry.getState(tablets.getVersion(), tablets.estimateScanCost());
+    if (!state.isDone()) {
+      account.beginWait(savedNanos);
+      var _ = state.thenRun(() -> account.endWait(savedNanos));
+    }
+    var _ = state.thenAccept(value -> value.ifPresent(_ -> account.recordSaving(savedNanos)));
+    return state;
   }
 }

@@ -43,6 +43,11 @@ final class CostAccount {
   private long scanNanos;
   private long unsharedScanNanos;
 
+  /**
+   * The scans of the queries that wait for a state. If that is dropped, they have waited in vain.
+   */
+  private long awaitedScanNanos;
+
   synchronized void recordMiss(long missNanos) {
     buildCredit += (long) (missNanos * Math.pow(BUILD_CREDIT_PER_MISS, 1 - lossCount));
   }
@@ -60,6 +65,7 @@ final class CostAccount {
     netSavedNanos = 0;
     maintenanceCredit = 0;
     unsharedScanNanos = 0;
+    awaitedScanNanos = 0;
   }
 
   /** Returns whether a running build that will cost {@code remainingNanos} more should go on. */
@@ -69,11 +75,12 @@ final class CostAccount {
 
   /**
    * Returns whether a miss should wait for the running build. Misses scan until together they have
-   * cost as much as the build, after which more scans would only delay it.
+   * cost as much as the build, after which more scans would only delay it. None waits if the last
+   * states were a loss, because these may be dropped before they answer it, too.
    */
   synchronized boolean shouldAwaitBuild(long missNanos) {
     unsharedScanNanos += missNanos;
-    return expectedBuildNanos <= unsharedScanNanos + MAX_EXTRA_WAIT_NANOS;
+    return !wasMaintainedAtALoss && expectedBuildNanos <= unsharedScanNanos + MAX_EXTRA_WAIT_NANOS;
   }
 
   /** {@code spentNanos} is 0 for a copy, which says nothing about the cost of a scan. */
@@ -98,6 +105,14 @@ final class CostAccount {
     if (spentNanos > 0) {
       lossCount = Math.min(lossCount + 1, MAX_LOSS_COUNT);
     }
+  }
+
+  synchronized void beginWait(long missNanos) {
+    awaitedScanNanos += missNanos;
+  }
+
+  synchronized void endWait(long missNanos) {
+    awaitedScanNanos = Math.max(0, awaitedScanNanos - missNanos);
   }
 
   /** Records a query that the entry has answered in place of a scan of {@code savedNanos}. */
@@ -133,6 +148,7 @@ final class CostAccount {
       return;
     }
     isBuilt = false;
+    netSavedNanos -= awaitedScanNanos;
     wasMaintainedAtALoss = !hasPaidForBuild();
     if (wasMaintainedAtALoss) {
       lossCount = Math.min(lossCount + 1, MAX_LOSS_COUNT);

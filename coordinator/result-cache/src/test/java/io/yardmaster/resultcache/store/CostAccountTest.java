@@ -101,6 +101,18 @@ class CostAccountTest {
   }
 
   @Test
+  void letsNoQueryWaitAfterAGapHasFailedTheWaitingOnes() {
+    account.beginBuild();
+    account.finishBuild(1_000 * MILLISECOND);
+    account.recordSaving(1_000 * MILLISECOND);
+    account.beginWait(10_000 * MILLISECOND);
+
+    account.settleStates();
+
+    assertThat(account.shouldAwaitBuild(1_000 * MILLISECOND)).isFalse();
+  }
+
+  @Test
   void waitsForMoreMissesAfterEachFailedBuild() {
     List<Integer> missCounts = new ArrayList<>();
     for (int attempt = 0; attempt < 4; attempt++) {

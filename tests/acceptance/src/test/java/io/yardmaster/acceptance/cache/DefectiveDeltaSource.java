@@ -36,8 +36,8 @@ record DefectiveDeltaSource(DeltaSource source, Supplier<Defect> defect) impleme
   }
 
   @Override
-  public DeltaSource.Subscription subscribe(long partitionId) {
-    return source.subscribe(partitionId);
+  public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
+ return source.subscribe(partitionId, columns);
   }
 
   @Override

@@ -19,8 +19,8 @@ import java.util.stream.LongStream;
 record CountingDeltaSource(Scheduler scheduler, DeltaSource source, DeltaDefect deltaDefect)
     implements DeltaSource {
   @Override
-  public DeltaSource.Subscription subscribe(long partitionId) {
-    return source.subscribe(partitionId);
+  public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
+ return source.subscribe(partitionId, columns);
   }
 
   @Override

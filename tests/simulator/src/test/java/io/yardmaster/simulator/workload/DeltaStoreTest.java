@@ -64,7 +64,8 @@ class DeltaStoreTest extends ScriptedFixture {
 
       if (!columns.equals(listColumns())) {
         columns = listColumns();
-        pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
+ subscribeEverywhere();
+ pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
         contents = new ArrayList<>(List.of(readContents(columns)));
       }
     }
@@ -103,6 +104,35 @@ class DeltaStoreTest extends ScriptedFixture {
     scheduler.runFor(SETTLE_TIME);
 
     assertThat(scheduler.getCounters()).doesNotContain(PUSHES);
+    assertDeltasReachContents(start);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsOnlySubscribedColumnsOnceVersionsAreOld(DashboardTable.Kind kind) {
+    Partition start = createTable(kind);
+    List<Column> subscribed = listColumns().subList(0, 1);
+    subscribeEverywhere(subscribed);
+    loadRows(5);
+
+    scheduler.runFor(SETTLE_TIME);
+
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      assertThat(readDeltas(coordinator.getServices(), start, listColumns())).isEmpty();
+      List<Delta> deltas = readDeltas(coordinator.getServices(), start, subscribed).orElseThrow();
+      assertThat(applyDeltas(HashMultiset.create(), deltas)).isEqualTo(readContents(subscribed));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void suppliesTheLoadsThatPrecededTheSubscriptionOfAColumn(DashboardTable.Kind kind) {
+    Partition start = createTable(kind);
+    subscribeEverywhere(listColumns().subList(0, 1));
+    loadRows(3);
+ subscribeEverywhere();
+ loadRows(2);
+
     assertDeltasReachContents(start);
   }
 
@@ -180,9 +210,14 @@ class DeltaStoreTest extends ScriptedFixture {
 
   @CanIgnoreReturnValue
   private List<DeltaSource.Subscription> subscribeEverywhere() {
+    return subscribeEverywhere(listColumns());
+  }
+
+  @CanIgnoreReturnValue
+  private List<DeltaSource.Subscription> subscribeEverywhere(List<Column> columns) {
     List<DeltaSource.Subscription> subscriptions =
         cluster.getCoordinators().stream()
-            .map(host -> host.getServices().deltas().subscribe(getFirstPartition().id()))
+            .map(host -> host.getServices().deltas().subscribe(getFirstPartition().id(), columns))
             .toList();
     scheduler.runFor(STEP);
     return subscriptions;
