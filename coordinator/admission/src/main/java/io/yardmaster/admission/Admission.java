@@ -180,7 +180,8 @@ public final class Admission {
         setting -> new Budget(name, setting.name(), settings.get(setting), registry);
     return switch (group) {
       case CPU_INTENSIVE_QUERIES ->
-          new Budget(name, "coreCount", Runtime.getRuntime().availableProcessors(), registry);
+          // The other carriers stay free even while these queries are in steps that cannot yield.
+ new Budget(name, "concurrency", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), registry);
       case MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);

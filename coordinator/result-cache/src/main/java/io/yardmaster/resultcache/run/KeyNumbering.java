@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.run;
 
+import io.yardmaster.admission.RequestControl;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.type.Types;
@@ -66,7 +67,8 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
       int[] suffixIds = suffixes.ids.get(pairColumns.size());
       long[] pairs = new long[prefixIds.length];
       for (int row = 0; row < pairs.length; row++) {
-        pairs[row] = prefixIds[row] * suffixCount + suffixIds[row];
+        RequestControl.checkCurrentInLoop(row);
+ pairs[row] = prefixIds[row] * suffixCount + suffixIds[row];
       }
       pairColumns.add(Vector.wrap(Types.BIGINT, pairs));
     }
@@ -75,7 +77,8 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
     int[] prefixRows = new int[distinctPairs.size()];
     int[] suffixRows = new int[distinctPairs.size()];
     for (int id = 0; id < prefixRows.length; id++) {
-      prefixRows[id] = (int) (distinctPairs.getLong(id) / suffixCount);
+      RequestControl.checkCurrentInLoop(id);
+ prefixRows[id] = (int) (distinctPairs.getLong(id) / suffixCount);
       suffixRows[id] = (int) (distinctPairs.getLong(id) % suffixCount);
     }
     return new KeyNumbering(
@@ -131,7 +134,8 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
       int[] ids = new int[column.size()];
       int mask = slots.length - 1;
       for (int row = 0; row < ids.length; row++) {
-        long key = column.getLong(row);
+        RequestControl.checkCurrentInLoop(row);
+ long key = column.getLong(row);
         int position = (int) (isDense ? key : HashCommon.mix(key)) & mask;
         while (slots[position] != 0 && keys[slots[position] - 1] != key) {
           position = (position + 1) & mask;

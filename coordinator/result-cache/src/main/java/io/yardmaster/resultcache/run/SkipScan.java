@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.run;
 
+import io.yardmaster.admission.RequestControl;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class SkipScan {
 
   /** The length of the shortest prefix of the sort order with all compared and grouped keys. */
   private int levelCount;
+
+ private int visitedValueCount;
 
   SkipScan(List<KeyColumn> keys, int[] sortOrder, PackedLongs firstKeyEnds, BitSet groupKeys) {
     this.keys = keys;
@@ -86,8 +89,9 @@ final class SkipScan {
       KeyColumn key = keys.get(sortOrder[level]);
       int row = start;
       while (row < end) {
-        int rank = key.getRank(row);
-        int valueEnd =
+        RequestControl.checkCurrentInLoop(visitedValueCount++);
+ int rank = key.getRank(row);
+ int valueEnd =
             level == 0 ? (int) firstKeyEnds.get(rank) : key.findFirstRow(rank + 1, row + 1, end);
         scanLevel(level + 1, row, valueEnd);
         row = valueEnd;

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.run;
 
+import io.yardmaster.admission.RequestControl;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
@@ -195,9 +196,10 @@ public final class SortedRun {
         ranges.size(),
         keys.size() + values.size(),
         column -> {
-          if (column < keys.size()) {
-            KeyColumn key = keys.get(column);
-            return key.selectRanks(key.getRanks(ranges));
+ RequestControl.checkCurrent();
+ if (column < keys.size()) {
+ KeyColumn key = keys.get(column);
+ return key.selectRanks(key.getRanks(ranges));
           }
           StoredColumn value = values.get(column - keys.size());
           return ranges.getRowCount() == ranges.size()

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.view;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
@@ -34,6 +35,7 @@ final class ValueMultiset {
   private final IntArrayList changedIds = new IntArrayList();
   private int currentMark = 1;
   private int distinctCount;
+ private int chunkCount;
 
   /** Creates an empty multiset for the group expression at {@code groupIndex}. */
   ValueMultiset(
@@ -72,7 +74,8 @@ final class ValueMultiset {
   void addRows(int selectionIndex, int start, int end) {
     Source source = sources.get(selectionIndex);
     for (int chunkStart = start; chunkStart < end; chunkStart += CHUNK_ROW_COUNT) {
-      int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
+      RequestControl.checkCurrentInLoop(chunkCount++);
+ int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
 
       source.key().readRanks(chunkStart, chunkStart + rowCount, chunkRanks);
       if (source.selection().isBase()) {
