@@ -181,7 +181,11 @@ public final class Admission {
     return switch (group) {
       case CPU_INTENSIVE_QUERIES ->
           // The other carriers stay free even while these queries are in steps that cannot yield.
- new Budget(name, "concurrency", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), registry);
+          new Budget(
+              name,
+              "concurrency",
+              Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+              registry);
       case MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);

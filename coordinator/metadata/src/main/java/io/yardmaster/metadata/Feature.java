@@ -111,8 +111,8 @@ public enum Feature {
 
   /** A fetched delta says how long the nodes took to read it. */
   DELTA_READ_COSTS(4),
- /** Subscriptions name their columns, and pushed and fetched rows omit the others. */
- SUBSCRIBED_COLUMNS(4),
+  /** Subscriptions name their columns, and pushed and fetched rows omit the others. */
+  SUBSCRIBED_COLUMNS(4),
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3),
 

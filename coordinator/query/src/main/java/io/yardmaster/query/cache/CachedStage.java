@@ -287,7 +287,7 @@ public final class CachedStage {
   }
 
   private <T extends @Nullable Object> T computeWithMemory(Function<WorkingMemory, T> computation) {
-    resources.markCachedRowsDecoded();
+    resources.beginDecodingCachedRows();
     try {
       return computation.apply(
           byteCount -> {

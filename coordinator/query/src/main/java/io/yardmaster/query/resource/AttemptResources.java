@@ -41,9 +41,7 @@ public final class AttemptResources {
   /** A query that has computed for this long queues before it goes on. */
   private static final long MAX_UNQUEUED_COMPUTE_NANOS = Duration.ofMillis(100).toNanos();
 
-  /**
-   * The same if its earlier runs were long. A run that the cache now makes short does not queue.
-   */
+  /** The same if its earlier runs were long. */
   private static final long MAX_UNQUEUED_COMPUTE_NANOS_OF_LONG_PLAN =
       Duration.ofMillis(5).toNanos();
 
@@ -56,6 +54,7 @@ public final class AttemptResources {
   private final ScanClassifier classifier;
   private final QueryMemory.Account memory;
   private final LocalOperatorFactory operatorFactory;
+  private final boolean expectsLongComputation;
   private final long maxUnqueuedComputeNanos;
   private final List<SentScan> sentScans = new ArrayList<>(2);
   private volatile DispatchContext dispatch;
@@ -71,6 +70,7 @@ public final class AttemptResources {
       QueryPermit permit,
       boolean expectsLongComputation) {
     this.services = services;
+    this.expectsLongComputation = expectsLongComputation;
     this.maxUnqueuedComputeNanos =
         expectsLongComputation
             ? MAX_UNQUEUED_COMPUTE_NANOS_OF_LONG_PLAN
@@ -169,8 +169,12 @@ public final class AttemptResources {
     memory.reportUsage();
   }
 
-  public void markCachedRowsDecoded() {
+  /** Selecting millions of cached rows precedes their first reservation, and so the first check. */
+  public void beginDecodingCachedRows() {
     hasDecodedCachedRows = true;
+    if (canRestart && expectsLongComputation) {
+      enterGroup(ResourceGroup.CPU_INTENSIVE_QUERIES);
+    }
   }
 
   /** Returns whether the attempt may have needed more memory than one that bypasses the cache. */

@@ -1,8 +1,8 @@
 package io.yardmaster.resultcache.run;
 
-import io.yardmaster.admission.RequestControl;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.KeyTable;
@@ -68,7 +68,7 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
       long[] pairs = new long[prefixIds.length];
       for (int row = 0; row < pairs.length; row++) {
         RequestControl.checkCurrentInLoop(row);
- pairs[row] = prefixIds[row] * suffixCount + suffixIds[row];
+        pairs[row] = prefixIds[row] * suffixCount + suffixIds[row];
       }
       pairColumns.add(Vector.wrap(Types.BIGINT, pairs));
     }
@@ -78,7 +78,7 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
     int[] suffixRows = new int[distinctPairs.size()];
     for (int id = 0; id < prefixRows.length; id++) {
       RequestControl.checkCurrentInLoop(id);
- prefixRows[id] = (int) (distinctPairs.getLong(id) / suffixCount);
+      prefixRows[id] = (int) (distinctPairs.getLong(id) / suffixCount);
       suffixRows[id] = (int) (distinctPairs.getLong(id) % suffixCount);
     }
     return new KeyNumbering(
@@ -135,7 +135,7 @@ public record KeyNumbering(Batch keys, List<int[]> ids) {
       int mask = slots.length - 1;
       for (int row = 0; row < ids.length; row++) {
         RequestControl.checkCurrentInLoop(row);
- long key = column.getLong(row);
+        long key = column.getLong(row);
         int position = (int) (isDense ? key : HashCommon.mix(key)) & mask;
         while (slots[position] != 0 && keys[slots[position] - 1] != key) {
           position = (position + 1) & mask;

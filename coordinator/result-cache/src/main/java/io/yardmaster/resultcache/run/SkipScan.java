@@ -24,7 +24,7 @@ final class SkipScan {
   /** The length of the shortest prefix of the sort order with all compared and grouped keys. */
   private int levelCount;
 
- private int visitedValueCount;
+  private int visitedValueCount;
 
   SkipScan(List<KeyColumn> keys, int[] sortOrder, PackedLongs firstKeyEnds, BitSet groupKeys) {
     this.keys = keys;
@@ -90,8 +90,8 @@ final class SkipScan {
       int row = start;
       while (row < end) {
         RequestControl.checkCurrentInLoop(visitedValueCount++);
- int rank = key.getRank(row);
- int valueEnd =
+        int rank = key.getRank(row);
+        int valueEnd =
             level == 0 ? (int) firstKeyEnds.get(rank) : key.findFirstRow(rank + 1, row + 1, end);
         scanLevel(level + 1, row, valueEnd);
         row = valueEnd;

@@ -1,9 +1,9 @@
 package io.yardmaster.resultcache.run;
 
-import io.yardmaster.admission.RequestControl;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
@@ -196,10 +196,10 @@ public final class SortedRun {
         ranges.size(),
         keys.size() + values.size(),
         column -> {
- RequestControl.checkCurrent();
- if (column < keys.size()) {
- KeyColumn key = keys.get(column);
- return key.selectRanks(key.getRanks(ranges));
+          RequestControl.checkCurrent();
+          if (column < keys.size()) {
+            KeyColumn key = keys.get(column);
+            return key.selectRanks(key.getRanks(ranges));
           }
           StoredColumn value = values.get(column - keys.size());
           return ranges.getRowCount() == ranges.size()

@@ -1,9 +1,9 @@
 package io.yardmaster.resultcache.view;
 
-import io.yardmaster.admission.RequestControl;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.operator.Accumulator;
 import io.yardmaster.engine.operator.Aggregator;
@@ -69,8 +69,8 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
     for (Aggregator.AggregateCall call : createMergeCalls()) {
       call.accumulator().growTo(keys.getRowCount());
       for (int index = 0; index < batches.size(); index++) {
- RequestControl.checkCurrent();
- call.accumulator()
+        RequestControl.checkCurrent();
+        call.accumulator()
             .addRows(groups.ids().get(index), batches.get(index).selectColumns(call.arguments()));
       }
       results.add(call.accumulator().finish(keys.getRowCount()));

@@ -35,7 +35,7 @@ final class ValueMultiset {
   private final IntArrayList changedIds = new IntArrayList();
   private int currentMark = 1;
   private int distinctCount;
- private int chunkCount;
+  private int chunkCount;
 
   /** Creates an empty multiset for the group expression at {@code groupIndex}. */
   ValueMultiset(
@@ -75,7 +75,7 @@ final class ValueMultiset {
     Source source = sources.get(selectionIndex);
     for (int chunkStart = start; chunkStart < end; chunkStart += CHUNK_ROW_COUNT) {
       RequestControl.checkCurrentInLoop(chunkCount++);
- int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
+      int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
 
       source.key().readRanks(chunkStart, chunkStart + rowCount, chunkRanks);
       if (source.selection().isBase()) {

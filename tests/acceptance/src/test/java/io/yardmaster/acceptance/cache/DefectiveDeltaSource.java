@@ -37,7 +37,7 @@ record DefectiveDeltaSource(DeltaSource source, Supplier<Defect> defect) impleme
 
   @Override
   public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
- return source.subscribe(partitionId, columns);
+    return source.subscribe(partitionId, columns);
   }
 
   @Override

@@ -20,7 +20,7 @@ record CountingDeltaSource(Scheduler scheduler, DeltaSource source, DeltaDefect 
     implements DeltaSource {
   @Override
   public DeltaSource.Subscription subscribe(long partitionId, List<Column> columns) {
- return source.subscribe(partitionId, columns);
+    return source.subscribe(partitionId, columns);
   }
 
   @Override

@@ -64,8 +64,8 @@ class DeltaStoreTest extends ScriptedFixture {
 
       if (!columns.equals(listColumns())) {
         columns = listColumns();
- subscribeEverywhere();
- pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
+        subscribeEverywhere();
+        pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
         contents = new ArrayList<>(List.of(readContents(columns)));
       }
     }
@@ -130,8 +130,8 @@ class DeltaStoreTest extends ScriptedFixture {
     Partition start = createTable(kind);
     subscribeEverywhere(listColumns().subList(0, 1));
     loadRows(3);
- subscribeEverywhere();
- loadRows(2);
+    subscribeEverywhere();
+    loadRows(2);
 
     assertDeltasReachContents(start);
   }
