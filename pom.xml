@@ -19,6 +19,7 @@
     <module>coordinator/metadata</module>
     <module>coordinator/cluster</module>
     <module>coordinator/master</module>
+    <module>coordinator/jobs</module>
     <module>coordinator/ingest</module>
     <module>coordinator/sql</module>
     <module>coordinator/planner</module>
@@ -253,6 +254,11 @@
       <dependency>
         <groupId>io.yardmaster</groupId>
         <artifactId>planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
+        <artifactId>jobs</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,10 @@
       <artifactId>ingest</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>jobs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -25,6 +25,11 @@
       <artifactId>query</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>jobs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.google.jimfs</groupId>
       <artifactId>jimfs</artifactId>
       <version>1.3.1</version>

@@ -7,7 +7,7 @@ standaloneIndex: indexDefinition EOF;
 
 writeStatement
   : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
-  | createViewStatement | alterTableStatement | accountStatement | clusterStatement
+  | createViewStatement | alterTableStatement | accountStatement | clusterStatement | jobStatement
   ;
 
 readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
@@ -283,6 +283,9 @@ clusterStatement
   | 'ADMIN' 'DISCARD' 'LOST' 'ROWS' 'OF' 'TRANSACTION' INTEGER_LITERAL           #discardLostRows
   ;
 
+// The second alternative takes the forms of Doris's scheduled jobs, so that the error can name this one.
+jobStatement: (pause='PAUSE' | 'RESUME' | cancel='CANCEL') 'JOB' (id=INTEGER_LITERAL | ~';'*);
+
 checkTableStatement: 'ADMIN' 'CHECK' 'TABLE' qualifiedName partitionSelection?;
 
 stringList: STRING_LITERAL (',' STRING_LITERAL)*;
@@ -312,6 +315,7 @@ catalogListing
 clusterListing
   : 'BACKENDS'                                                                   #showNodes
   | 'FRONTENDS'                                                                  #showCoordinators
+  | 'JOBS'                                                                       #showJobs
   | temporary='TEMPORARY'? 'PARTITIONS' 'FROM' qualifiedName                     #showPartitions
   | ('TABLETS' | 'REPLICA' 'STATUS') 'FROM' qualifiedName partitionSelection?    #showReplicas
   | 'TABLET' INTEGER_LITERAL                                                     #showTablet

@@ -48,6 +48,6 @@ public interface ClusterHealth {
   /** Has the master list {@code message} among its alerts, until the next call or a restart. */
   void raiseAlert(String message);
 
-  /** Like {@link #raiseAlert}, for replicas with different rows. An empty message clears it. */
-  default void setReplicaAlert(String message) {}
+  /** Like {@link #raiseAlert}, for what jobs have found. An empty message clears it. */
+  default void setJobAlert(String message) {}
 }

@@ -48,7 +48,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private volatile View view;
 
   private volatile String alert = "";
-  private volatile String replicaAlert = "";
+  private volatile String jobAlert = "";
   private int probeCount;
 
   public CoordinatorHeartbeat(
@@ -139,8 +139,8 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   }
 
   @Override
-  public void setReplicaAlert(String message) {
-    replicaAlert = message;
+  public void setJobAlert(String message) {
+    jobAlert = message;
   }
 
   private void sendHeartbeat() {
@@ -171,7 +171,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             ? ""
             : "It cannot reach nodeCount=%d live backends, such as %s"
                 .formatted(addresses.size(), addresses.getFirst());
-    return Stream.of(networkAlert, replicaAlert, alert)
+    return Stream.of(networkAlert, jobAlert, alert)
         .filter(message -> !message.isEmpty())
         .collect(Collectors.joining("; "));
   }

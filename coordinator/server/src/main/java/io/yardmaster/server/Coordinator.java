@@ -20,6 +20,8 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.jobs.JobService;
+import io.yardmaster.jobs.replicacheck.ReplicaCheck;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.context.MasterSettings;
@@ -47,7 +49,6 @@ import io.yardmaster.server.monitoring.MonitoringRoutes;
 import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
-import io.yardmaster.statement.read.BackgroundReplicaCheck;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
@@ -83,7 +84,7 @@ public final class Coordinator implements AutoCloseable {
               AdmissionSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
-              List.<Setting<?>>of(ResultCache.VERIFIED_ROWS_PER_SECOND),
+              List.<Setting<?>>of(ReplicaCheck.INTERVAL, ResultCache.VERIFIED_ROWS_PER_SECOND),
               QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -248,7 +249,12 @@ public final class Coordinator implements AutoCloseable {
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
 
     removalHandler.registerMethods(cluster);
-    addComponent(BackgroundReplicaCheck.start(cluster));
+    ThreadEventLoop jobLoop = addComponent(new ThreadEventLoop("jobs"));
+    JobService.start(
+        cluster,
+        admission,
+        jobLoop,
+        List.of(new ReplicaCheck(settings, jobLoop.currentTimeMillis())));
 
     awaitWarmUp(cluster, sessions);
     ConnectionLimiter mysqlConnections =

@@ -22,6 +22,7 @@ import io.yardmaster.sql.grammar.SqlParser.DeleteStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DropRoleContext;
 import io.yardmaster.sql.grammar.SqlParser.DropUserContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.JobStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.StandaloneStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.UpdateStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.WriteStatementContext;
@@ -30,6 +31,7 @@ import io.yardmaster.statement.command.AlterTableStatement;
 import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.command.ClusterStatements;
 import io.yardmaster.statement.command.CreateViewStatement;
+import io.yardmaster.statement.command.JobStatements;
 import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.read.ReadStatements;
@@ -200,6 +202,7 @@ final class StatementDispatcher {
           new AlterTableStatement(alter, context).applyChanges(parser);
       case AccountStatementContext account ->
           AccountStatements.executeStatement(account, context, credentialCodec);
+      case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }
   }

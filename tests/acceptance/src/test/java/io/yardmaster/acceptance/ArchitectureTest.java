@@ -30,6 +30,7 @@ class ArchitectureTest {
           "metadata",
           "cluster",
           "master",
+          "jobs",
           "ingest",
           "sql",
           "planner",
@@ -55,13 +56,14 @@ class ArchitectureTest {
       metadata,     common protocol
       cluster,      common protocol engine rpc consensus metadata
       master,       common admission protocol rpc consensus metadata cluster
+      jobs,         common admission protocol engine rpc consensus metadata cluster
       ingest,       common admission protocol engine rpc consensus metadata cluster
       sql,          common admission
       planner,      common admission protocol engine sql metadata
       result-cache, common admission protocol engine rpc metadata cluster sql planner
       query,        common admission protocol engine rpc metadata cluster sql planner result-cache
-      statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest
-      server,       common admission protocol engine rpc consensus metadata cluster sql planner result-cache query ingest statement master
+      statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest jobs
+      server,       common admission protocol engine rpc consensus metadata cluster sql planner result-cache query ingest statement master jobs
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));
@@ -98,10 +100,11 @@ class ArchitectureTest {
   }
 
   @Test
-  void keepsMasterAndReplayOffSystemClockAndThreads() {
+  void keepsMasterReplayAndJobsOffSystemClockAndThreads() {
     noClasses()
         .that()
-        .resideInAnyPackage(getPackagePattern("master"), getPackagePattern("metadata"))
+        .resideInAnyPackage(
+            getPackagePattern("master"), getPackagePattern("metadata"), getPackagePattern("jobs"))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -12,6 +12,7 @@ import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ClusterState;
@@ -25,6 +26,7 @@ import io.yardmaster.sql.grammar.SqlParser.PartitionSelectionContext;
 import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowCoordinatorsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowDataContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowJobsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowPartitionsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowReplicaDistributionContext;
@@ -63,6 +65,7 @@ public final class ClusterListings {
     return switch (syntax) {
       case ShowNodesContext _ -> listNodes();
       case ShowCoordinatorsContext _ -> listCoordinators();
+      case ShowJobsContext _ -> JobListing.listJobs(context);
       case ShowPartitionsContext show -> {
         Table table = getTable(show.qualifiedName());
         yield listPartitions(

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.protocol.GetReplicasRequest;

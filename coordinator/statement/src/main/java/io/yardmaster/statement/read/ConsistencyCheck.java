@@ -2,15 +2,16 @@ package io.yardmaster.statement.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.yardmaster.jobs.replicacheck.ReplicaDigests;
+import io.yardmaster.jobs.replicacheck.ReplicaDigests.Finding;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.statement.listing.Listing;
-import io.yardmaster.statement.listing.PlacedReplica;
-import io.yardmaster.statement.read.ReplicaDigests.Finding;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;

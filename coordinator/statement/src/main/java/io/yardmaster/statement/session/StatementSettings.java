@@ -21,19 +21,9 @@ public final class StatementSettings {
           "audit_queries",
           false,
           "Whether the audit log also has permitted reads. It writes a line per query, so turn it on only where every read must be accounted for.");
-  public static final Setting<Duration> REPLICA_CHECK_INTERVAL =
-      Setting.ofDuration(
-          "replica_check_interval",
-          "7d",
-          "Time in which the master has each replica read once, to find damage and differing rows. 0s turns it off.");
 
   public static final List<Setting<?>> ALL =
-      List.of(
-          MAX_CONNECTIONS,
-          QUERY_TIMEOUT,
-          SLOW_QUERY_THRESHOLD,
-          AUDIT_QUERIES,
-          REPLICA_CHECK_INTERVAL);
+      List.of(MAX_CONNECTIONS, QUERY_TIMEOUT, SLOW_QUERY_THRESHOLD, AUDIT_QUERIES);
 
   private StatementSettings() {}
 }

@@ -87,6 +87,8 @@ class ConsistencyCheckTest {
 
       createInconsistentTable();
       waitForAlertCount(1);
+      assertThat(client.executeSql("SHOW JOBS WHERE Progress LIKE '% 1 inconsistent'"))
+          .isNotEmpty();
 
       client.executeSql("TRUNCATE TABLE " + database + ".t FORCE");
       waitForAlertCount(0);

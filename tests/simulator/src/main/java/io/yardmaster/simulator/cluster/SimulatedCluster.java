@@ -210,7 +210,7 @@ public final class SimulatedCluster implements NodeHost.Peers {
     return network;
   }
 
-  JournalModel getJournal() {
+  public JournalModel getJournal() {
     return journal;
   }
 }

@@ -1,7 +1,5 @@
-package io.yardmaster.statement.listing;
+package io.yardmaster.metadata;
 
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

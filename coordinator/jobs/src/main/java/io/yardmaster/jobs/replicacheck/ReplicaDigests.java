@@ -1,4 +1,4 @@
-package io.yardmaster.statement.read;
+package io.yardmaster.jobs.replicacheck;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -12,6 +12,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.Aggregation;
@@ -26,7 +27,6 @@ import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.rpc.FragmentPages;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
-import io.yardmaster.statement.listing.PlacedReplica;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +39,8 @@ import java.util.stream.IntStream;
  * Has the voting replicas of {@code table} compute a digest of their rows at the visible version.
  * Compaction changes a replica's files but not its digest.
  */
-record ReplicaDigests(StorageClient client, MetadataImage image, Table table, Duration timeout) {
+public record ReplicaDigests(
+    StorageClient client, MetadataImage image, Table table, Duration timeout) {
   private static final long FRAGMENT_MEMORY_BYTES = 64 << 20;
   private static final long OUTPUT_BUFFER_BYTES = 1 << 20;
   private static final DataType HASH_SUM_TYPE = Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0);
@@ -47,20 +48,20 @@ record ReplicaDigests(StorageClient client, MetadataImage image, Table table, Du
       ImmutableList.of(Types.BIGINT, Types.BIGINT, HASH_SUM_TYPE);
 
   /** {@code text} is a replica's digest, or the reason why it has none. */
-  record Finding(long tabletId, long nodeId, boolean readable, String text) {}
+  public record Finding(long tabletId, long nodeId, boolean readable, String text) {}
 
-  static boolean isInconsistent(List<Finding> findings) {
+  public static boolean isInconsistent(List<Finding> findings) {
     return findings.stream().filter(Finding::readable).map(Finding::text).distinct().count() > 1;
   }
 
-  static String formatFindings(List<Finding> findings) {
+  public static String formatFindings(List<Finding> findings) {
     return findings.stream()
         .map(finding -> "backend " + finding.nodeId() + ": " + finding.text())
         .collect(joining("; "));
   }
 
   /** Returns one finding for each voter among {@code replicas}. None of the futures fails. */
-  List<CompletableFuture<Finding>> fetchFindings(List<PlacedReplica> replicas) {
+  public List<CompletableFuture<Finding>> fetchFindings(List<PlacedReplica> replicas) {
     List<PlacedReplica> voters =
         replicas.stream().filter(placement -> placement.replica().isVoting()).toList();
     Map<Long, CompletableFuture<Map<Long, String>>> digestsByNodeId =
