@@ -5,15 +5,15 @@
 and then got 11 to 12 loads a second through, with 36,000 refusals in 20 s.
 
 **Design.** A load is parsed and validated alone, and then joins the waiting loads with which it
-shares a partition. A partition has one group between write and commit; what arrives meanwhile is
-the next group. The [version budget](version-budget.md) can hold that group longer.
+shares a partition. What arrives while a group of the partition is being written is
+the next group; [large and overlapping groups](large-groups.md) came later. The [version budget](version-budget.md) can hold that group longer.
 
 | What could hurt the others | What happens |
 |---|---|
 | Bad rows, a slow sender | The load joins only once it is whole and valid |
 | A duplicate label | It waits for the first attempt. One that only replay finds aborts the group, and the rest is written again. |
 | A partition that refuses writes | The retry groups only loads with equal partitions |
-| A load over 1 MiB | It takes its own transaction |
+| A load over 1 MiB (now 32 MiB) | It takes its own transaction |
 | A paused gathering coordinator | After a failed probe the load commits where it arrived, with the same attempt id |
 
 ## Gain on one hot table

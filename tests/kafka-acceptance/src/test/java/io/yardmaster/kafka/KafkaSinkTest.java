@@ -32,12 +32,13 @@ class KafkaSinkTest {
 
   @BeforeAll
   static void startServers(@TempDir Path directory) throws Exception {
-    // Enough load memory for one buffer at a time.
+    // Enough load memory for one buffer at a time. Others are refused instead of waiting.
     cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
             .setNodeCount(3)
             .putCoordinatorSetting("max_load_memory", "8388608")
+            .putCoordinatorSetting("max_load_queue_delay", "1ms")
             .start();
     client = cluster.getClient(0);
     client.executeSql("CREATE DATABASE " + ModelSinkTask.DATABASE);
