@@ -44,9 +44,13 @@ row is one run, and rows that differ by less than a factor of two decide nothing
 | The same, each coordinator groups | 535,000 | 288,000 | Backlog | 142 ms. 85 gaps, and a panel p99 of 29 s. |
 | With the write window, the byte parser and one chunk; 11 nodes, 81 panels a second | 401,000 | 390,000 | 437 / 2,003 | No refusal; rowset counts level at 170 |
 | The same on 15 nodes, one owner | 535,000 | 452,000 | 5,029 / 13,997 | The machine was 4% idle. Writes took 1.9 s, and panels collapsed. |
+| The same with three owners, and once more with the default rule | 535,000 | Collapsed | | The load average was about 200, and the driver itself lagged. They show nothing about the design. |
 
 On the virtual clock, with 120 tables at 10 loads a second each and 50 ms replies, no load takes over 115 ms
 (`GroupRateLimitTest`). With 200 ms replies, a load behind another group takes 206 ms (`OverlappingGroupsTest`).
+
+400 simulator seeds had 8,113 overlapping groups and no violation. Its loads are small, so only `LargeGroupTest`
+and the runs above cover large groups.
 
 ## Wrong guess
 

@@ -7,6 +7,10 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -74,12 +78,34 @@ class KafkaSinkTest {
     topics.forEach(KafkaSinkTest::createTopicAndTable);
     double earlierCount = fetchRefusalCount();
 
-    for (String topic : topics) {
-      startConnector(topic, topic, "at_least_once");
+    try (Socket _ = occupyLoadMemory(topics.getFirst())) {
+      for (String topic : topics) {
+        startConnector(topic, topic, "at_least_once");
+      }
+      Polling.requireWithin(TIMEOUT, "a refused load", () -> fetchRefusalCount() > earlierCount);
     }
 
     topics.forEach(topic -> assertLoadsEveryRecordOnce(topic, topic));
-    assertThat(fetchRefusalCount()).isGreaterThan(earlierCount);
+  }
+
+  /** Opens a load without rows, whose bzip2 decoder leaves no memory for a connector's buffer. */
+  private static Socket occupyLoadMemory(String table) throws IOException {
+    URI uri = URI.create("http://" + client.httpAddress());
+    Socket socket = new Socket(uri.getHost(), uri.getPort());
+    String head =
+        "PUT /api/%s/%s/_stream_load HTTP/1.1\r\nHost:%s\r\nAuthorization:%s\r\ncompress_type:bz2\r\nTransfer-Encoding:chunked\r\n\r\n"
+            .formatted(
+                ModelSinkTask.DATABASE, table, uri.getHost(), client.formatAuthorizationHeader());
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+    Polling.requireWithin(
+        TIMEOUT,
+        "the decoder's reservation",
+        () ->
+            MetricsPage.fetch(client, TIMEOUT)
+                    .orElseThrow()
+                    .sumValues("yardmaster_admission_used", "resource=\"loads\"")
+                > 4 << 20);
+    return socket;
   }
 
   @Test

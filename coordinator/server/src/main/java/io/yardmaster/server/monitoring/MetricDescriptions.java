@@ -44,7 +44,9 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.load.second.phase" ->
           "Time from a two-phase load's commit request to its visibility";
       case "yardmaster.load.phase" -> "Time that successful loads spent in each phase";
-      case "yardmaster.load.group.size" -> "Loads in each transaction of small loads";
+      case "yardmaster.load.group.overlaps" ->
+          "Shared transactions that started before an earlier one of their partitions had ended";
+      case "yardmaster.load.group.size" -> "Loads in each shared transaction";
       case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
       case "yardmaster.master.report" -> "Time to compare a node's report with the metadata";
