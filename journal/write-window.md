@@ -51,12 +51,15 @@ In virtual time (`WriteWindowTest`), which isolates the writer:
 
 On processes: one CSV load of 18 columns, 8 buckets and four nodes, in MB/s, one run each. The first column ran under the most foreign load.
 
-| | Before, 200 MB | The window alone, 200 MB | With the byte parser on one thread, 1.5 GB |
-|---|---|---|---|
-| Healthy nodes | 16 | 56 | 109 |
-| 50 ms on every reply | 13 | 42 | 106 |
-| One node nearly stopped | | 41 | 126 |
-| The same, 40 MB | 12.0 s | 1.0 s | 0.8 s |
+| | Before, 200 MB | The window alone, 200 MB | With the byte parser on one thread, 1.5 GB | With parallel parsing and larger chunks, 1.5 GB |
+|---|---|---|---|---|
+| Healthy nodes | 16 | 56 | 109 | 188 |
+| 50 ms on every reply | 13 | 42 | 106 | 163 |
+| One node nearly stopped | | 41 | 126 | 144 |
+| The same, 40 MB | 12.0 s | 1.0 s | 0.8 s | 0.7 s |
+
+**The goal of 300 MB/s is not shown.** In the last column each node got three quarters of the rows and used 1.06 cores, about what the one thread of its connection can do.
+If that is the limit, the next step is to spread a stream's tablets over several connections to each node. It was not separated from the foreign load.
 
 ## Serializing for three replicas
 
