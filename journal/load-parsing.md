@@ -38,13 +38,15 @@ without the JIT compiler. The new build also has larger groups and the write win
 
 | | 0.3.0, µs/row | Now, each run | Allocated bytes per input byte |
 |---|---|---|---|
-| Event CSV | 7.8, 10.7 | 3.7, 4.2, 4.6, 4.7, 6.5 | 22 before, 4.5 now |
-| Event JSON | 21.7 | 5.4, 5.5, 8.1, 8.4 | 19, 4 |
+| Event CSV | 7.8, 10.7 | 3.7, 4.2, 4.5, 4.6, 4.7, 6.5, 10.7 | 22 before, 4.5 now |
+| Event JSON | 21.7 | 5.4, 5.5, 8.1, 8.4, 8.6 | 19, 4 |
 | Shipment CSV | 69 | 39, 39, 52 | 27, 6 |
 | Shipment JSON | 120 | 47, 69 | 13, 2 |
-| One CSV stream | 5.1; 59 MB/s | 2.7; 148 and 181 MB/s | 16, 2 |
-| One JSON stream | | 3.2; 200 MB/s | |
+| One CSV stream | 5.1; 59 MB/s | 2.7 to 3.5; 68, 148, 149 and 181 MB/s | 16, 2 |
+| One JSON stream | | 3.2 and 4.1; 160 and 200 MB/s | |
 | One gzip CSV stream | | 3.2; 86 MB/s | |
+
+The runs at 10.7 µs and at 68 MB/s stalled for seconds; their cause was not established. Measure again on an idle machine.
 
 **What stands in the way.** In the run with 3.7 µs, request threads took 1.7, writing to the nodes 0.5, the event loop that forwards and groups 0.35, HTTP 0.25,
 Raft and the master 0.3, and the collector 0.2. So the rest alone uses up the goal on that machine, and the parser ran at half of its speed in isolation. Two thirds of the rows are
