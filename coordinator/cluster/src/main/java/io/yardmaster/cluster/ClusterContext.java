@@ -1,6 +1,7 @@
 package io.yardmaster.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.cluster.ownership.Ownership;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
@@ -20,6 +21,7 @@ public record ClusterContext(
     MasterClient master,
     ClusterHealth health,
     PeerHealth peerHealth,
+    Ownership ownership,
     ChangeFeed changes) {
   /** Returns the RPC addresses of the live coordinators other than this one. */
   public List<String> listLivePeerAddresses() {

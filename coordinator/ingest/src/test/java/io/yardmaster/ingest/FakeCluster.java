@@ -8,6 +8,7 @@ import io.yardmaster.cluster.ChangeFeed;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.PeerHealth;
+import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
@@ -67,6 +68,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
       Settings settings = baseSettings.with(CoordinatorSettings.RPC_ADDRESS, address);
       Endpoint endpoint = new Endpoint(address);
+      PeerHealth peerHealth = new PeerHealth(this, endpoint, master, this, loop);
       ClusterContext context =
           new ClusterContext(
               settings,
@@ -77,7 +79,8 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               master,
               master,
               this,
-              new PeerHealth(this, endpoint, master, this, loop),
+              peerHealth,
+              new RendezvousOwnership(address, () -> coordinators, peerHealth::checkHealth, loop),
               new ChangeFeed());
       contexts.add(context);
       services.add(

@@ -16,6 +16,7 @@ import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
 import io.yardmaster.cluster.StallDetectingStorageClient;
+import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
@@ -105,14 +106,13 @@ public final class Master implements LeadershipListener {
     CoordinatorHeartbeat heartbeat =
         new CoordinatorHeartbeat(settings, channel, metadata, storageClient, digester, isServing);
     heartbeat.start();
+    String ownAddress = settings.get(CoordinatorSettings.RPC_ADDRESS);
     RemoteMasterClient client =
-        new RemoteMasterClient(
-            settings.get(CoordinatorSettings.RPC_ADDRESS),
-            channel,
-            metadata,
-            loop,
-            environment.random());
+        new RemoteMasterClient(ownAddress, channel, metadata, loop, environment.random());
     client.openIdBlock();
+    PeerHealth peerHealth =
+        new PeerHealth(
+            environment.peerClient(), environment.peerServer(), metadata, heartbeat, loop);
     ClusterContext cluster =
         new ClusterContext(
             settings,
@@ -123,8 +123,9 @@ public final class Master implements LeadershipListener {
             metadata,
             client,
             heartbeat,
-            new PeerHealth(
-                environment.peerClient(), environment.peerServer(), metadata, heartbeat, loop),
+            peerHealth,
+            new RendezvousOwnership(
+                ownAddress, heartbeat::getLiveCoordinators, peerHealth::checkHealth, loop),
             environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
     return cluster;

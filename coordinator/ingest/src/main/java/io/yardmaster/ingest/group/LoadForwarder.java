@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.cluster.TableOwnership;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
@@ -14,7 +13,6 @@ import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,8 +35,7 @@ public final class LoadForwarder implements LoadCommitter {
 
   private final TransactionContext context;
   private final LoadCommitter localCommitter;
-  private final TableOwnership ownership;
-  private final OwnerCounts ownerCounts;
+  private final long maxGroupBytes;
 
   /** {@code forwardCommitter} takes the loads that other coordinators send here. */
   public LoadForwarder(
@@ -46,24 +43,18 @@ public final class LoadForwarder implements LoadCommitter {
       LoadCommitter localCommitter,
       LoadCommitter forwardCommitter,
       long maxGroupBytes) {
-    ownerCounts = new OwnerCounts(maxGroupBytes);
+    this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.localCommitter = localCommitter;
-    ownership = new TableOwnership(context.cluster());
     context.cluster().peerServer().register(FORWARD, load -> receiveLoad(load, forwardCommitter));
   }
 
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
-    long tableId = load.schema().tableId();
-    int ownerCount =
-        ownerCounts.recordLoad(
-            tableId,
-            load.rows().byteCount(),
-            context.cluster().health().getLiveCoordinators().size(),
-            context.loop().nanoTime());
-    Optional<String> owner = ownership.findRemoteOwner(tableId, ownerCount);
-    if (owner.isEmpty() || load.rows().byteCount() > MAX_FORWARDED_BYTES) {
+    long rowBytes = load.rows().byteCount();
+    String owner =
+        context.cluster().ownership().routeLoad(load.schema().tableId(), rowBytes, maxGroupBytes);
+    if (owner == null || rowBytes > MAX_FORWARDED_BYTES) {
       return localCommitter.commitLoad(load);
     }
     long startNanos = context.loop().nanoTime();
@@ -72,7 +63,7 @@ public final class LoadForwarder implements LoadCommitter {
     return context
         .cluster()
         .peerHealth()
-        .callPeer(owner.get(), FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
+        .callPeer(owner, FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
         .thenApply(ForwardedLoads::decodeResult)
         .thenApply(
             result -> result.withRemainder(LoadPhase.FORWARD, context.getElapsedNanos(startNanos)))

@@ -2,7 +2,6 @@ package io.yardmaster.resultcache.delta;
 
 import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.cluster.TableOwnership;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
@@ -66,7 +65,7 @@ record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Bu
   Optional<String> findRemoteOwner(long partitionId) {
     Table table = findTable(partitionId);
     return table != null
-        ? new TableOwnership(cluster).findRemoteOwner(table.id())
+        ? Optional.ofNullable(cluster.ownership().findDeltaOwner(table.id(), partitionId))
         : Optional.empty();
   }
 }

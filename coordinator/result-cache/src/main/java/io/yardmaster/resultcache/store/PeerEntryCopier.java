@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.cluster.ownership.Ownership;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.proto.AnnounceViewsRequest;
@@ -37,13 +37,13 @@ final class PeerEntryCopier implements EntryCopier {
   private final ClusterContext cluster;
   private final DeltaSource deltas;
   private final Executor executor;
-  private final String ownAddress;
+  private final Ownership ownership;
 
   PeerEntryCopier(ClusterContext cluster, DeltaSource deltas, Executor executor) {
     this.cluster = cluster;
     this.deltas = deltas;
     this.executor = executor;
-    this.ownAddress = cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
+    ownership = cluster.ownership();
   }
 
   @Override
@@ -58,7 +58,7 @@ final class PeerEntryCopier implements EntryCopier {
             .build();
     CompletableFuture<Boolean> isKnown = new CompletableFuture<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (String address : listPeerAddresses()) {
+    for (String address : ownership.listEntryOwners()) {
       calls.add(
           cluster
               .peerHealth()
@@ -86,14 +86,14 @@ final class PeerEntryCopier implements EntryCopier {
             .addAllEntries(Lists.transform(claims, PeerEntryCopier::createEntryId));
     Map<CacheEntry.Claim, CompletableFuture<EntryState>> copies = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> searches = new ArrayList<>();
-    for (String address : listPeerAddresses()) {
+    for (String address : ownership.listEntryOwners()) {
       searches.add(
           cluster
               .peerHealth()
               .callPeer(
                   address,
                   EntryServer.FIND_ENTRIES,
-                  request.setIncludesWaitingBuilds(isLowerAddress(address)).build(),
+                  request.setIncludesWaitingBuilds(ownership.hasBuildPrecedence(address)).build(),
                   FIND_TIMEOUT)
               .thenAccept(
                   reply -> {
@@ -108,22 +108,12 @@ final class PeerEntryCopier implements EntryCopier {
         .handle((_, _) -> copies);
   }
 
-  private boolean isLowerAddress(String address) {
-    return address.compareTo(ownAddress) < 0;
-  }
-
-  private List<String> listPeerAddresses() {
-    return cluster.listLivePeerAddresses().stream()
-        .filter(cluster.peerHealth()::checkHealth)
-        .toList();
-  }
-
   private CompletableFuture<EntryState> fetchState(
       String address, CacheEntry.Claim claim, MetadataImage image) {
     FetchEntryRequest request =
         FetchEntryRequest.newBuilder()
             .setEntry(createEntryId(claim))
-            .setIncludesWaitingBuilds(isLowerAddress(address))
+            .setIncludesWaitingBuilds(ownership.hasBuildPrecedence(address))
             .setBuildPriority(claim.getEntry().getBuildPriority())
             .setJournalIndex(image.journalIndex())
             .build();

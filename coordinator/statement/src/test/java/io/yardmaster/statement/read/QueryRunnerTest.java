@@ -56,7 +56,8 @@ class QueryRunnerTest {
     return new Session(1, identity, SessionVariables.fromSettings(settings), admission, () -> {})
         .beginStatement(
             new StatementRequest(SqlText.tokenize("SELECT 1"), List.of(), /* database= */ null),
-            new ClusterContext(settings, null, null, null, null, metadata, null, null, null, null),
+            new ClusterContext(
+                settings, null, null, null, null, metadata, null, null, null, null, null),
             admission);
   }
 }

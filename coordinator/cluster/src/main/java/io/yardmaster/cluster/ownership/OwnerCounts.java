@@ -1,4 +1,4 @@
-package io.yardmaster.ingest.group;
+package io.yardmaster.cluster.ownership;
 
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
@@ -23,20 +23,16 @@ final class OwnerCounts {
     }
   }
 
-  private final long maxGroupBytes;
   private final ConcurrentMap<Long, ByteRate> ratesByTableId =
       CacheBuilder.newBuilder().maximumSize(MAX_TABLE_COUNT).<Long, ByteRate>build().asMap();
-
-  OwnerCounts(long maxGroupBytes) {
-    this.maxGroupBytes = maxGroupBytes;
-  }
 
   /**
    * Counts a load that has arrived here, and returns the owner count of its table. It assumes that
    * all {@code coordinatorCount} get as many bytes. If they get fewer, fewer of the owners are
    * used.
    */
-  int recordLoad(long tableId, long rowBytes, int coordinatorCount, long nowNanos) {
+  int recordLoad(
+      long tableId, long rowBytes, long maxGroupBytes, int coordinatorCount, long nowNanos) {
     ByteRate rate =
         ratesByTableId.merge(
             tableId, new ByteRate(rowBytes * 1e9 / AVERAGING_NANOS, nowNanos), ByteRate::plus);

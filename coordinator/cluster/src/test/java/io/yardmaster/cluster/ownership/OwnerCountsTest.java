@@ -1,4 +1,4 @@
-package io.yardmaster.ingest.group;
+package io.yardmaster.cluster.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +8,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OwnerCountsTest {
   private static final long MIB = 1 << 20;
+  private static final long MAX_GROUP_BYTES = 64 * MIB;
 
-  private final OwnerCounts counts = new OwnerCounts(/* maxGroupBytes= */ 64 * MIB);
+  private final OwnerCounts counts = new OwnerCounts();
   private long nowNanos;
 
   @ParameterizedTest
@@ -23,7 +24,7 @@ class OwnerCountsTest {
   void keepsOneOwnerForOtherTablesAndReturnsToOne() {
     assertThat(sendLoads(1, 500, 3)).isGreaterThan(1);
 
-    assertThat(counts.recordLoad(2, MIB, 3, nowNanos)).isEqualTo(1);
+    assertThat(counts.recordLoad(2, MIB, MAX_GROUP_BYTES, 3, nowNanos)).isEqualTo(1);
     assertThat(sendLoads(1, 1, 3)).isEqualTo(1);
   }
 
@@ -32,7 +33,7 @@ class OwnerCountsTest {
     int ownerCount = 0;
     for (int load = 0; load < 20 * mibPerSecond; load++) {
       nowNanos += 1_000_000_000L / mibPerSecond;
-      ownerCount = counts.recordLoad(tableId, MIB, coordinatorCount, nowNanos);
+      ownerCount = counts.recordLoad(tableId, MIB, MAX_GROUP_BYTES, coordinatorCount, nowNanos);
     }
     return ownerCount;
   }

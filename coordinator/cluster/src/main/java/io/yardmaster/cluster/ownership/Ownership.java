@@ -1,0 +1,33 @@
+package io.yardmaster.cluster.ownership;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides work among the live coordinators, which it names by RPC address. Coordinators may
+ * disagree for a moment, so no safety rule depends on it. Thread-safe.
+ */
+public interface Ownership {
+  /**
+   * Counts a load of {@code rowBytes} that has arrived here, and returns the peer that should group
+   * it, or null for this coordinator.
+   *
+   * @param maxGroupBytes the size of a full group, which bounds the byte rate of one owner
+   */
+  @Nullable String routeLoad(long tableId, long rowBytes, long maxGroupBytes);
+
+  /**
+   * Returns the peer that computes the deltas of a partition's tablets for all coordinators, or
+   * null for this coordinator.
+   */
+  @Nullable String findDeltaOwner(long tableId, long partitionId);
+
+  /** Returns the peers that may hold a copy of a cache entry. */
+  List<String> listEntryOwners();
+
+  /**
+   * Returns whether {@code peerAddress} builds a cache entry for which both it and this coordinator
+   * have a waiting build. It is true on exactly one of the two, so they never wait for each other.
+   */
+  boolean hasBuildPrecedence(String peerAddress);
+}

@@ -1,0 +1,98 @@
+package io.yardmaster.cluster.ownership;
+
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.common.EventLoop;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks the coordinators for each table by rendezvous hashing, so that when one comes or goes, only
+ * its own tables move. This coordinator does the work of an owner that has failed a probe.
+ *
+ * <p>At feature level 3, peers of release 0.3.0 compute the first rank with the same hash.
+ */
+public final class RendezvousOwnership implements Ownership {
+  private final String ownAddress;
+  private final Supplier<List<CoordinatorStatus>> liveCoordinators;
+  private final Predicate<String> isPeerHealthy;
+  private final EventLoop clock;
+  private final OwnerCounts ownerCounts = new OwnerCounts();
+
+  /** {@code liveCoordinators} includes this one, and is ordered by RPC address. */
+  public RendezvousOwnership(
+      String ownAddress,
+      Supplier<List<CoordinatorStatus>> liveCoordinators,
+      Predicate<String> isPeerHealthy,
+      EventLoop clock) {
+    this.ownAddress = ownAddress;
+    this.liveCoordinators = liveCoordinators;
+    this.isPeerHealthy = isPeerHealthy;
+    this.clock = clock;
+  }
+
+  /** Divides the coordinators evenly among the table's owners, each of which takes itself. */
+  @Override
+  public @Nullable String routeLoad(long tableId, long rowBytes, long maxGroupBytes) {
+    List<CoordinatorStatus> coordinators = liveCoordinators.get();
+    int ownerCount =
+        ownerCounts.recordLoad(
+            tableId, rowBytes, maxGroupBytes, coordinators.size(), clock.nanoTime());
+    return findPeer(
+        coordinators, tableId, computeRank(coordinators, tableId, ownAddress) % ownerCount);
+  }
+
+  /** All partitions of a table have its first owner, which has the rows of the grouped loads. */
+  @Override
+  public @Nullable String findDeltaOwner(long tableId, long partitionId) {
+    return findPeer(liveCoordinators.get(), tableId, /* rank= */ 0);
+  }
+
+  @Override
+  public List<String> listEntryOwners() {
+    return liveCoordinators.get().stream()
+        .map(CoordinatorStatus::getRpcAddress)
+        .filter(this::isHealthyPeer)
+        .toList();
+  }
+
+  @Override
+  public boolean hasBuildPrecedence(String peerAddress) {
+    return peerAddress.compareTo(ownAddress) < 0;
+  }
+
+  private @Nullable String findPeer(List<CoordinatorStatus> coordinators, long tableId, int rank) {
+    for (int index = 0; index < coordinators.size(); index++) {
+      String address = coordinators.get(index).getRpcAddress();
+      if (computeRank(coordinators, tableId, address) == rank) {
+        return isHealthyPeer(address) ? address : null;
+      }
+    }
+    return null;
+  }
+
+  private boolean isHealthyPeer(String address) {
+    return !address.equals(ownAddress) && isPeerHealthy.test(address);
+  }
+
+  /** Counts the coordinators with a higher score, or the same score and a lower address. */
+  private static int computeRank(
+      List<CoordinatorStatus> coordinators, long tableId, String address) {
+    long score = computeScore(tableId, address);
+    int rank = 0;
+    for (int index = 0; index < coordinators.size(); index++) {
+      String otherAddress = coordinators.get(index).getRpcAddress();
+      long otherScore = computeScore(tableId, otherAddress);
+      if (otherScore > score || (otherScore == score && otherAddress.compareTo(address) < 0)) {
+        rank++;
+      }
+    }
+    return rank;
+  }
+
+  private static long computeScore(long tableId, String address) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(tableId) + address.hashCode());
+  }
+}
