@@ -3,6 +3,7 @@ package io.yardmaster.cluster;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.cluster.ownership.Ownership;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.rpc.PeerClient;
@@ -21,6 +22,7 @@ public record ClusterContext(
     MasterClient master,
     ClusterHealth health,
     PeerHealth peerHealth,
+    Topology topology,
     Ownership ownership,
     ChangeFeed changes) {
   /** Returns the RPC addresses of the live coordinators other than this one. */

@@ -6,11 +6,11 @@ import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import java.util.List;
 
-/** The master's last word on who is alive. A hint: no safety rule depends on it. Thread-safe. */
+/**
+ * The live coordinators, the master's last status and this coordinator's role. A hint: no safety
+ * rule depends on it. Decisions about nodes ask {@link ClusterContext#topology}. Thread-safe.
+ */
 public interface ClusterHealth {
-  /** Returns false if the master has found the node dead; true if it has not, or not yet. */
-  boolean isNodeAlive(long nodeId);
-
   /** Returns this coordinator and the others that serve clients, ordered by RPC address. */
   List<CoordinatorStatus> getLiveCoordinators();
 
@@ -24,19 +24,6 @@ public interface ClusterHealth {
 
   /** Returns false if {@link #getStatus} is too old to show to an operator, or still empty. */
   default boolean isStatusCurrent() {
-    return false;
-  }
-
-  /** Returns the addresses of the nodes that answer the master, but not this coordinator. */
-  default List<String> getUnreachableNodes() {
-    return List.of();
-  }
-
-  /**
-   * Returns whether {@link #getUnreachableNodes} has most live nodes or leaves a tablet without a
-   * majority, while neither holds for another coordinator.
-   */
-  default boolean isIsolatedFromNodes() {
     return false;
   }
 

@@ -19,7 +19,7 @@ public record ConnectionWarmer(ClusterContext cluster, EventLoop loop) {
   private void openConnections() {
     loop.schedule(INTERVAL, this::openConnections);
     for (StorageNode node : cluster.metadata().getImage().nodes().values()) {
-      if (cluster.health().isNodeAlive(node.getId())) {
+      if (cluster.topology().isAlive(node.getId())) {
         for (TrafficClass trafficClass : TrafficClass.values()) {
           cluster.storageClient().connectToNode(node.getAddress(), trafficClass);
         }

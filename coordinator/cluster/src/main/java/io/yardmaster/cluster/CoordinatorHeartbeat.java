@@ -2,7 +2,8 @@ package io.yardmaster.cluster;
 
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
-import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.cluster.topology.NodeProber;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
@@ -10,10 +11,6 @@ import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.FeatureLevel;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.protocol.Status;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +28,6 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
 
   private record View(
       ClusterStatus status,
-      LongSet deadNodeIds,
       List<CoordinatorStatus> liveCoordinators,
       long epoch,
       long expiryNanos) {}
@@ -43,25 +39,27 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final BooleanSupplier isServing;
   private final MetadataDigester digester;
   private final EventLoop loop;
-  private final NodeReachability reachability;
-  private final LongSet reachedDeadNodeIds = new LongOpenHashSet();
+  private final Topology topology;
+  private final NodeProber prober;
   private volatile View view;
 
   private volatile String alert = "";
   private volatile String jobAlert = "";
-  private int probeCount;
 
   public CoordinatorHeartbeat(
       Settings settings,
       MasterChannel channel,
       LocalMetadataView metadata,
-      StallDetectingStorageClient storageClient,
+      Topology topology,
+      NodeProber prober,
       MetadataDigester digester,
       BooleanSupplier isServing) {
     this.isServing = isServing;
     this.channel = channel;
     this.digester = digester;
     this.metadata = metadata;
+    this.topology = topology;
+    this.prober = prober;
     journal = metadata.journal();
     loop = metadata.loop();
     ownStatus =
@@ -76,21 +74,13 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     view =
         new View(
             ClusterStatus.getDefaultInstance(),
-            LongSet.of(),
             List.of(ownStatus),
             /* epoch= */ 0,
             loop.nanoTime());
-    reachability = new NodeReachability(metadata, storageClient, this::getStatus, loop);
   }
 
   public void start() {
     loop.execute(this::sendHeartbeat);
-    reachability.start();
-  }
-
-  @Override
-  public boolean isNodeAlive(long nodeId) {
-    return !view.deadNodeIds().contains(nodeId);
   }
 
   @Override
@@ -111,16 +101,6 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   @Override
   public boolean isStatusCurrent() {
     return loop.nanoTime() - view.expiryNanos() < 0;
-  }
-
-  @Override
-  public List<String> getUnreachableNodes() {
-    return reachability.getUnreachableAddresses();
-  }
-
-  @Override
-  public boolean isIsolatedFromNodes() {
-    return reachability.isIsolated();
   }
 
   @Override
@@ -148,13 +128,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
             .setTimeMillis(loop.currentTimeMillis())
-            .setReachesDeadNodes(!reachedDeadNodeIds.isEmpty())
-            .setMissesLiveNodes(!getUnreachableNodes().isEmpty())
-            .setReachesMajorities(reachability.reachesMajorities())
             .setServing(
                 isServing.getAsBoolean()
-                    && !isIsolatedFromNodes()
+                    && !topology.isIsolated()
                     && MinimumFeatureLevel.isReached(metadata.getImage()));
+    prober.reportReachability(request);
     request.setAlert(describeAlerts());
     long epoch = metadata.getImage().epoch();
     digester.pollDigest().ifPresent(request::setDigest);
@@ -165,7 +143,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   }
 
   private String describeAlerts() {
-    List<String> addresses = getUnreachableNodes();
+    List<String> addresses = topology.getUnreachableAddresses();
     String networkAlert =
         addresses.isEmpty()
             ? ""
@@ -180,11 +158,6 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     digester
         .findDivergence(status.getCoordinatorsList(), journal.getMembership().voters())
         .ifPresent(journal::stopDivergedMember);
-    long[] deadNodeIds =
-        status.getNodesList().stream()
-            .filter(node -> !node.getAlive())
-            .mapToLong(NodeStatus::getNodeId)
-            .toArray();
     Map<String, CoordinatorStatus> liveCoordinators =
         new TreeMap<>(Map.of(ownStatus.getRpcAddress(), ownStatus));
     for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
@@ -195,35 +168,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     view =
         new View(
             status,
-            new LongOpenHashSet(deadNodeIds),
             List.copyOf(liveCoordinators.values()),
             epoch,
             loop.nanoTime() + MAX_STATUS_AGE.toNanos());
-    reachedDeadNodeIds.retainAll(view.deadNodeIds());
-    if (deadNodeIds.length > 0) {
-      probeNode(deadNodeIds[Math.floorMod(probeCount++, deadNodeIds.length)]);
-    }
-  }
-
-  /** Finds out whether the nodes are down, or only cut off from the master. */
-  private void probeNode(long nodeId) {
-    MetadataImage image = metadata.getImage();
-    if (!image.nodes().containsKey(nodeId)) {
-      return;
-    }
-    var _ =
-        reachability
-            .sendProbe(image, nodeId)
-            .whenCompleteAsync(
-                (reply, failure) -> {
-                  if (failure == null
-                      && reply.getStatus() == Status.OK
-                      && reply.getEpoch() <= image.epoch()) {
-                    reachedDeadNodeIds.add(nodeId);
-                  } else {
-                    reachedDeadNodeIds.remove(nodeId);
-                  }
-                },
-                loop);
+    prober.updateStatus(status);
   }
 }

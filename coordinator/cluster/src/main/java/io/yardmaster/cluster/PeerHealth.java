@@ -2,6 +2,7 @@ package io.yardmaster.cluster;
 
 import com.google.protobuf.MessageLite;
 import io.yardmaster.cluster.proto.Probe;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -18,6 +19,7 @@ public final class PeerHealth {
   private final PeerClient client;
   private final MetadataView metadata;
   private final ClusterHealth health;
+  private final Topology topology;
   private final EventLoop loop;
   private final Map<String, PeerWatchdog> watchdogs = new ConcurrentHashMap<>();
 
@@ -26,10 +28,12 @@ public final class PeerHealth {
       PeerServer server,
       MetadataView metadata,
       ClusterHealth health,
+      Topology topology,
       EventLoop loop) {
     this.client = client;
     this.metadata = metadata;
     this.health = health;
+    this.topology = topology;
     this.loop = loop;
     server.register(PeerWatchdog.PROBE, this::answerProbe);
   }
@@ -51,7 +55,7 @@ public final class PeerHealth {
   }
 
   private CompletableFuture<Probe> answerProbe(Probe probe) {
-    if (!health.getUnreachableNodes().isEmpty()) {
+    if (!topology.getUnreachableAddresses().isEmpty()) {
       return CompletableFuture.failedFuture(
           new YardmasterException(
               ErrorCode.UNAVAILABLE, "This coordinator cannot reach every live backend"));

@@ -11,6 +11,7 @@ import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
@@ -51,6 +52,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
 
   final List<ClusterContext> contexts = new ArrayList<>();
 
+  private final ClusterTopology topology;
   private final List<LoadService> services = new ArrayList<>();
   private final List<CoordinatorStatus> coordinators = new ArrayList<>();
   private final Map<String, PeerServer.Handler<?, ?>> handlers = new HashMap<>();
@@ -62,13 +64,14 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   FakeCluster(int coordinatorCount, int nodeCount, Settings baseSettings) {
     nodes = Stream.generate(() -> new FakeNode(loop)).limit(nodeCount).toList();
     master = new FakeMaster(loop, nodes);
+    topology = new ClusterTopology(master::getImage, loop);
 
     for (int index = 0; index < coordinatorCount; index++) {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
       Settings settings = baseSettings.with(CoordinatorSettings.RPC_ADDRESS, address);
       Endpoint endpoint = new Endpoint(address);
-      PeerHealth peerHealth = new PeerHealth(this, endpoint, master, this, loop);
+      PeerHealth peerHealth = new PeerHealth(this, endpoint, master, this, topology, loop);
       ClusterContext context =
           new ClusterContext(
               settings,
@@ -80,6 +83,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               master,
               this,
               peerHealth,
+              topology,
               new RendezvousOwnership(address, () -> coordinators, peerHealth::checkHealth, loop),
               new ChangeFeed());
       contexts.add(context);
@@ -90,6 +94,13 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               loop,
               random));
     }
+  }
+
+  /** Has the master report {@code deadNodes} as dead, and all others as alive. */
+  void setDeadNodes(List<FakeNode> deadNodes) {
+    ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    deadNodes.forEach(node -> status.addNodesBuilder().setNodeId(nodes.indexOf(node)));
+    topology.updateLiveness(status.build());
   }
 
   LoadService getService(int coordinator) {
@@ -137,11 +148,6 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               throw new RpcException(RpcException.Reason.TIMEOUT, "no reply");
             })
         : reply;
-  }
-
-  @Override
-  public boolean isNodeAlive(long nodeId) {
-    return nodes.get((int) nodeId).alive;
   }
 
   @Override

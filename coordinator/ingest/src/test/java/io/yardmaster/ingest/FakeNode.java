@@ -49,7 +49,6 @@ final class FakeNode {
   double mebibytesPerSecond = Double.POSITIVE_INFINITY;
   Status status = Status.OK;
   long epoch;
-  boolean alive = true;
   Set<Long> refusedTabletIds = Set.of();
   Consumer<WriteRowsRequest> writeListener = _ -> {};
   int maxRowsetCount = 1_000;

@@ -124,8 +124,7 @@ class LoadServiceTest {
   @Test
   void refusesWithoutWritingWhenMajorityIsDead() {
     List<WriteRowsRequest> writes = recordWrites(0);
-    cluster.nodes.get(1).alive = false;
-    cluster.nodes.get(2).alive = false;
+    cluster.setDeadNodes(cluster.nodes.subList(1, 3));
 
     CompletableFuture<LoadResult> result = cluster.submitLoad(0, table, "a", 7, 0);
     loop.advanceMillis(0);
@@ -141,7 +140,7 @@ class LoadServiceTest {
     CompletableFuture<LoadResult> result = cluster.submitLoad(0, table, "a", 7, 0);
     loop.advanceMillis(1_000);
 
-    pausedNodes.forEach(node -> node.alive = false);
+    cluster.setDeadNodes(pausedNodes);
     loop.advanceMillis(300);
 
     assertThat(getErrorCode(result)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
@@ -303,7 +302,7 @@ class LoadServiceTest {
   @Test
   void failureAfterUnansweredForwardIsUnknownOutcome() {
     cluster.losesPeerReplies = true;
-    cluster.nodes.forEach(node -> node.alive = false);
+    cluster.setDeadNodes(cluster.nodes);
 
     List<CompletableFuture<LoadResult>> results = submitOnEachCoordinator();
     loop.advanceMillis(1_200);

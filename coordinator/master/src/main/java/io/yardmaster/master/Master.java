@@ -15,8 +15,9 @@ import io.yardmaster.cluster.MetadataDigester;
 import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
-import io.yardmaster.cluster.StallDetectingStorageClient;
 import io.yardmaster.cluster.ownership.RendezvousOwnership;
+import io.yardmaster.cluster.topology.ClusterTopology;
+import io.yardmaster.cluster.topology.NodeProber;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
@@ -101,29 +102,32 @@ public final class Master implements LeadershipListener {
         .register(environment.peerServer());
     MetadataDigester digester =
         new MetadataDigester(environment.stateMachine(), environment.backgroundExecutor());
-    StallDetectingStorageClient storageClient =
-        new StallDetectingStorageClient(environment.storageClient(), loop);
+    ClusterTopology topology = new ClusterTopology(metadata::getImage, loop);
+    NodeProber prober =
+        new NodeProber(topology, metadata::getImage, environment.storageClient(), loop);
     CoordinatorHeartbeat heartbeat =
-        new CoordinatorHeartbeat(settings, channel, metadata, storageClient, digester, isServing);
+        new CoordinatorHeartbeat(settings, channel, metadata, topology, prober, digester, isServing);
     heartbeat.start();
+    prober.start();
     String ownAddress = settings.get(CoordinatorSettings.RPC_ADDRESS);
     RemoteMasterClient client =
         new RemoteMasterClient(ownAddress, channel, metadata, loop, environment.random());
     client.openIdBlock();
     PeerHealth peerHealth =
         new PeerHealth(
-            environment.peerClient(), environment.peerServer(), metadata, heartbeat, loop);
+            environment.peerClient(), environment.peerServer(), metadata, heartbeat, topology, loop);
     ClusterContext cluster =
         new ClusterContext(
             settings,
             environment.meterRegistry(),
-            storageClient,
+            prober.getMonitoredClient(),
             environment.peerClient(),
             environment.peerServer(),
             metadata,
             client,
             heartbeat,
             peerHealth,
+            topology,
             new RendezvousOwnership(
                 ownAddress, heartbeat::getLiveCoordinators, peerHealth::checkHealth, loop),
             environment.stateMachine().getChanges());

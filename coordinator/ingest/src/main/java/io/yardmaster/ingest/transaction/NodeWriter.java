@@ -210,7 +210,7 @@ final class NodeWriter implements ConnectionWindow.Sender {
 
   /** Stops if items are outstanding and the master has found the node dead. */
   void stopIfDead() {
-    if (!isIdle() && !context.cluster().health().isNodeAlive(nodeId)) {
+    if (!isIdle() && !context.cluster().topology().isAlive(nodeId)) {
       stopWriting("the node is not alive");
     }
   }

@@ -1,8 +1,8 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -31,13 +31,13 @@ public final class PartitionGuard {
   private record Backlog(long epoch, long visibleVersion, long startNanos) {}
 
   private final MetadataView metadata;
-  private final ClusterHealth health;
+  private final Topology topology;
   private final EventLoop loop;
   private final SequencedMap<Long, Backlog> backlogs = new LinkedHashMap<>();
 
-  PartitionGuard(MetadataView metadata, ClusterHealth health, EventLoop loop) {
+  PartitionGuard(MetadataView metadata, Topology topology, EventLoop loop) {
     this.metadata = metadata;
-    this.health = health;
+    this.topology = topology;
     this.loop = loop;
   }
 
@@ -79,7 +79,7 @@ public final class PartitionGuard {
 
   private void checkMajorities(Partition partition) {
     TabletLayout layout = partition.layout();
-    IntPredicate isAlive = slot -> health.isNodeAlive(layout.getNodeId(slot));
+    IntPredicate isAlive = slot -> topology.isAlive(layout.getNodeId(slot));
     for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
       if (!layout.hasMajority(bucket, isAlive)) {
         throw new YardmasterException(

@@ -41,7 +41,7 @@ public record TransactionContext(
         cluster,
         loop,
         workers,
-        new PartitionGuard(cluster.metadata(), cluster.health(), loop),
+        new PartitionGuard(cluster.metadata(), cluster.topology(), loop),
         new VersionRateLimiter(loop, cluster.meterRegistry()),
         new WriteResources(admission),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),

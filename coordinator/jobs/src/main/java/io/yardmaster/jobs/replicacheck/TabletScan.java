@@ -61,7 +61,7 @@ final class TabletScan {
     ReplicaDigests digests = new ReplicaDigests(cluster.storageClient(), image, table, TIMEOUT);
     List<Replica> liveVoters =
         tablet.getVoters().stream()
-            .filter(voter -> cluster.health().isNodeAlive(voter.nodeId()))
+            .filter(voter -> cluster.topology().isAlive(voter.nodeId()))
             .toList();
     return Iterators.transform(
         liveVoters.iterator(),

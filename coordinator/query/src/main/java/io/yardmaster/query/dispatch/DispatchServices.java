@@ -1,6 +1,7 @@
 package io.yardmaster.query.dispatch;
 
 import io.micrometer.core.instrument.Counter;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.rpc.StorageClient;
 import java.util.random.RandomGenerator;
@@ -10,7 +11,7 @@ record DispatchServices(
     StorageClient storageClient,
     EventLoop eventLoop,
     RandomGenerator random,
-    NodeResponsiveness responsiveness,
+    Topology topology,
     NodeLinks links,
     ReplicaSelector selector,
     ScanSplitter splitter,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.yardmaster.admission.Permit;
+import io.yardmaster.cluster.topology.NodeHealth;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.CancelQueryRequest;
@@ -200,7 +201,7 @@ final class RemoteFragment {
   void failIfNodeIsDead() {
     if (!running
         || probing
-        || services.responsiveness().getRank(scan.nodeId()) != NodeResponsiveness.Rank.DEAD) {
+        || services.topology().getHealth(scan.nodeId()) != NodeHealth.DEAD) {
       return;
     }
     probing = true;
@@ -296,7 +297,7 @@ final class RemoteFragment {
     if (!faults.isEmpty()) {
       faults.forEach(group.getContext().failures()::addReplica);
       if (!isAwaitingPublish(faults)) {
-        services.responsiveness().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+        services.topology().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
       }
       fail(ErrorCode.UNAVAILABLE, reason);
       return;
@@ -331,7 +332,7 @@ final class RemoteFragment {
 
   private void failNode(String reason) {
     group.getContext().failures().addNode(scan.nodeId(), reason);
-    services.responsiveness().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+    services.topology().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
     fail(ErrorCode.UNAVAILABLE, reason);
   }
 

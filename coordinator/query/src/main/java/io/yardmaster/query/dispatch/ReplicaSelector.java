@@ -1,9 +1,10 @@
 package io.yardmaster.query.dispatch;
 
+import io.yardmaster.cluster.topology.NodeHealth;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.query.dispatch.NodeResponsiveness.Rank;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -38,7 +39,7 @@ final class ReplicaSelector {
   private static final long MIN_ROW_COUNT_FOR_OWN_CALL = 5_000;
 
   private static final Comparator<Candidate> PREFERENCE =
-      Comparator.<Candidate, Rank>comparing(candidate -> candidate.rank)
+      Comparator.<Candidate, NodeHealth>comparing(candidate -> candidate.health)
           .thenComparingInt(candidate -> candidate.queuePosition)
           .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
           .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
@@ -47,7 +48,7 @@ final class ReplicaSelector {
           .thenComparingInt(candidate -> candidate.tieBreaker);
 
   private static final class Candidate {
-    final Rank rank;
+    final NodeHealth health;
     final int queuePosition;
     final int tieBreaker;
     final List<TabletScan> assignedTablets = new ArrayList<>();
@@ -57,18 +58,18 @@ final class ReplicaSelector {
     /** For the tablet that is being assigned; 0 is its preferred replica. */
     int affinityIndex;
 
-    Candidate(Rank rank, int queuePosition, int tieBreaker) {
-      this.rank = rank;
+    Candidate(NodeHealth health, int queuePosition, int tieBreaker) {
+      this.health = health;
       this.queuePosition = queuePosition;
       this.tieBreaker = tieBreaker;
     }
   }
 
-  private final NodeResponsiveness responsiveness;
+  private final Topology topology;
   private final RandomGenerator random;
 
-  ReplicaSelector(NodeResponsiveness responsiveness, RandomGenerator random) {
-    this.responsiveness = responsiveness;
+  ReplicaSelector(Topology topology, RandomGenerator random) {
+    this.topology = topology;
     this.random = random;
   }
 
@@ -105,7 +106,7 @@ final class ReplicaSelector {
         throw context.failures().createRefusal(tablet, context.image());
       }
       if (preferred != null
-          && preferred.rank == best.rank
+          && preferred.health == best.health
           && preferred.queuePosition == best.queuePosition
           && preferred.assignedRowCount - best.assignedRowCount
               < Math.max(rowCount, TARGET_ROWS_PER_NODE)) {
@@ -132,24 +133,24 @@ final class ReplicaSelector {
             slot ->
                 context.failures().findReason(layout, slot) == null
                     && !excludedNodeIds.contains(layout.getNodeId(slot))
-                    && responsiveness.getRank(layout.getNodeId(slot)) != Rank.DEAD);
+                    && topology.isAlive(layout.getNodeId(slot)));
   }
 
   /**
-   * Returns from 1 to {@code maxCount} random nodes of the best rank that have not failed. They
+   * Returns from 1 to {@code maxCount} random nodes of the best health that have not failed. They
    * include one of {@code avoidedNodeIds} only if there is no other.
    */
   List<Long> selectWorkers(DispatchContext context, int maxCount, LongSet avoidedNodeIds) {
-    TreeMap<Rank, List<Long>> nodeIdsByRank =
+    TreeMap<NodeHealth, List<Long>> nodeIdsByHealth =
         context.image().nodes().keySet().stream()
             .filter(nodeId -> !context.failures().containsNode(nodeId))
             .collect(
-                Collectors.groupingBy(responsiveness::getRank, TreeMap::new, Collectors.toList()));
-    if (nodeIdsByRank.isEmpty()) {
+                Collectors.groupingBy(topology::getHealth, TreeMap::new, Collectors.toList()));
+    if (nodeIdsByHealth.isEmpty()) {
       throw new YardmasterException(
           ErrorCode.REPLICA_UNAVAILABLE, "Every storage node has failed a fragment of the query");
     }
-    List<Long> nodeIds = new ArrayList<>(nodeIdsByRank.firstEntry().getValue());
+    List<Long> nodeIds = new ArrayList<>(nodeIdsByHealth.firstEntry().getValue());
     if (!avoidedNodeIds.containsAll(nodeIds)) {
       nodeIds.removeAll(avoidedNodeIds);
     }
@@ -187,7 +188,7 @@ final class ReplicaSelector {
                 layout.getNodeId(slot),
                 (long nodeId) ->
                     new Candidate(
-                        responsiveness.getRank(nodeId),
+                        topology.getHealth(nodeId),
                         context.getQueuePosition(nodeId),
                         random.nextInt()))
             .unassignedTabletCount++;

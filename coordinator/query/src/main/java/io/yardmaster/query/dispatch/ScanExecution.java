@@ -291,7 +291,7 @@ final class ScanExecution {
       }
       if (!failed) {
         services.hedgePolicy().recordLatency(getAgeNanos());
-        services.responsiveness().penalizeNode(fragment.getScan().nodeId(), SLOW_NODE_PENALTY);
+        services.topology().penalizeNode(fragment.getScan().nodeId(), SLOW_NODE_PENALTY);
         fragment.cancel();
       }
       complete(replacements.stream().flatMap(replacement -> replacement.answer.stream()).toList());

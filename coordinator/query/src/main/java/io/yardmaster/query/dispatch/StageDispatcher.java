@@ -2,11 +2,11 @@ package io.yardmaster.query.dispatch;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.rpc.StorageClient;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /** Starts stages on storage nodes. Thread-safe, and never blocks. */
@@ -26,19 +26,18 @@ public final class StageDispatcher {
       MeterRegistry meterRegistry,
       Admission admission,
       StorageClient storageClient,
-      LongPredicate isNodeAlive,
+      Topology topology,
       EventLoop eventLoop,
       RandomGenerator random) {
-    NodeResponsiveness responsiveness = new NodeResponsiveness(isNodeAlive, eventLoop);
     long fragmentBytes = settings.get(QuerySettings.MAX_FRAGMENT_MEMORY_BYTES);
     services =
         new DispatchServices(
             storageClient,
             eventLoop,
             random,
-            responsiveness,
+            topology,
             new NodeLinks(storageClient, eventLoop, random),
-            new ReplicaSelector(responsiveness, random),
+            new ReplicaSelector(topology, random),
             new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
             new FragmentMemoryLimit(fragmentBytes),

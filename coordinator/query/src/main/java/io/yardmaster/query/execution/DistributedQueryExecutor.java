@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.metadata.MetadataImage;
@@ -31,7 +32,6 @@ import io.yardmaster.query.resource.ScanHistory;
 import io.yardmaster.rpc.StorageClient;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -45,7 +45,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         context.settings(),
         context.meterRegistry(),
         context.storageClient(),
-        context.health()::isNodeAlive,
+        context.topology(),
         context.metadata()::getImage,
         admission,
         () -> ThreadLocalRandom.current().nextLong(),
@@ -56,7 +56,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
       Settings settings,
       MeterRegistry meterRegistry,
       StorageClient storageClient,
-      LongPredicate isNodeAlive,
+      Topology topology,
       Supplier<MetadataImage> newestImage,
       Admission admission,
       RandomGenerator random,
@@ -65,7 +65,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     long cacheBytes = admission.getMemory(MemoryShare.RESULT_CACHE).getLimit();
     StageDispatcher dispatcher =
         new StageDispatcher(
-            settings, meterRegistry, admission, storageClient, isNodeAlive, eventLoop, random);
+            settings, meterRegistry, admission, storageClient, topology, eventLoop, random);
     services =
         new ExecutionServices(
             eventLoop,

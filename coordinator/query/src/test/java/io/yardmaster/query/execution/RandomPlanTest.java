@@ -111,13 +111,13 @@ class RandomPlanTest {
   /** Two faulty nodes leave every tablet a healthy replica. */
   private static void injectFaults(ExecutorFixture fixture, RandomGenerator random) {
     fixture.nodes.setBehaviorOfAll(Behavior.HEALTHY);
-    fixture.deadNodeIds.clear();
+    fixture.markAllNodesAlive();
     for (int count = random.nextInt(3); count > 0; count--) {
       long nodeId = 1 + random.nextLong(TestWarehouse.NODE_COUNT);
       Behavior behavior = List.of(Behavior.values()).get(random.nextInt(Behavior.values().length));
       fixture.nodes.setBehavior(behavior, nodeId);
       if (behavior == Behavior.PAUSED) {
-        fixture.eventLoop.schedule(Duration.ofSeconds(3), () -> fixture.deadNodeIds.add(nodeId));
+        fixture.eventLoop.schedule(Duration.ofSeconds(3), () -> fixture.markNodeDead(nodeId));
       }
     }
   }

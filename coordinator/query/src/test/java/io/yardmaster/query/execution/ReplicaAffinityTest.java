@@ -42,13 +42,14 @@ class ReplicaAffinityTest {
   @Test
   void avoidsThePreferredReplicasOfDeadNodes() {
     warehouse.setRowCountStatistics(BUCKET_COUNT * 20_000);
-    fixture.deadNodeIds.addAll(List.of(1L, 3L));
+    List<Long> deadNodeIds = List.of(1L, 3L);
+    deadNodeIds.forEach(fixture::markNodeDead);
 
     runLookUps();
 
     assertThat(fixture.nodes.takeExecuteRequests())
         .isNotEmpty()
-        .noneMatch(request -> fixture.deadNodeIds.contains(request.getNodeId()));
+        .noneMatch(request -> deadNodeIds.contains(request.getNodeId()));
   }
 
   private void runLookUps() {

@@ -9,6 +9,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
@@ -25,9 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
@@ -40,17 +40,19 @@ public final class ExecutorFixture {
 
   public final ManualEventLoop eventLoop = new ManualEventLoop();
   public final MeterRegistry meterRegistry = new SimpleMeterRegistry();
-  public final Set<Long> deadNodeIds = ConcurrentHashMap.newKeySet();
   public final FakeStorageNodes nodes;
   public final FakeDeltaSource deltas;
   public final List<String> alerts = new CopyOnWriteArrayList<>();
   public final Admission admission;
   public final QueryExecutor executor;
   private final TestWarehouse warehouse;
+  private final ClusterTopology topology;
+  private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
   private final List<Thread> readerThreads = new ArrayList<>();
 
   public ExecutorFixture(TestWarehouse warehouse, Settings settings) {
     this.warehouse = warehouse;
+    topology = new ClusterTopology(warehouse::getImage, eventLoop);
     nodes = new FakeStorageNodes(warehouse, eventLoop);
     deltas = new FakeDeltaSource(warehouse);
     admission =
@@ -65,7 +67,7 @@ public final class ExecutorFixture {
             settings,
             meterRegistry,
             nodes,
-            nodeId -> !deadNodeIds.contains(nodeId),
+            topology,
             warehouse::getImage,
             admission,
             new Random(1),
@@ -85,6 +87,15 @@ public final class ExecutorFixture {
                         Runnable::run,
                         new Random(1),
                         alerts::add)));
+  }
+
+  public synchronized void markNodeDead(long nodeId) {
+    status.addNodesBuilder().setNodeId(nodeId).setAlive(false);
+    topology.updateLiveness(status.build());
+  }
+
+  public synchronized void markAllNodesAlive() {
+    topology.updateLiveness(status.clear().build());
   }
 
   public QueryResult openResult(LogicalPlan plan) {

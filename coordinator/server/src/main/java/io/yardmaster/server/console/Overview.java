@@ -2,11 +2,11 @@ package io.yardmaster.server.console;
 
 import com.google.common.collect.Maps;
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.metadata.Database;
@@ -99,7 +99,7 @@ record Overview(
                         trafficByAddress.get(member.getRpcAddress())))
             .toList(),
         listNodes(image, status),
-        listTables(image, cluster.health()),
+        listTables(image, cluster.topology()),
         new Repair(
             repair.getPendingTabletCount(),
             repair.getRunningCloneCount(),
@@ -139,7 +139,7 @@ record Overview(
     return rows;
   }
 
-  private static List<TableRow> listTables(MetadataImage image, ClusterHealth health) {
+  private static List<TableRow> listTables(MetadataImage image, Topology topology) {
     Map<Long, List<Partition>> partitionsByTable =
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
     List<TableRow> rows = new ArrayList<>();
@@ -157,7 +157,7 @@ record Overview(
                     .mapToLong(
                         partition -> partition.committedVersion() - partition.visibleVersion())
                     .sum(),
-                TableDamage.measure(Tables.getPartitions(image, table, List.of()), health)));
+                TableDamage.measure(Tables.getPartitions(image, table, List.of()), topology)));
       }
     }
     return rows;

@@ -75,7 +75,7 @@ public record MonitoringRoutes(
 
   /** A read barrier proves that a master exists and that this coordinator has caught up with it. */
   private CompletableFuture<HttpReply> checkReadiness() {
-    if (cluster.health().isIsolatedFromNodes()) {
+    if (cluster.topology().isIsolated()) {
       return HttpReply.ofText(503, "not ready: cannot reach enough of the live backends\n")
           .toFuture();
     }

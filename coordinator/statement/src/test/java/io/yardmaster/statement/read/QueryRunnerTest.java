@@ -57,7 +57,7 @@ class QueryRunnerTest {
         .beginStatement(
             new StatementRequest(SqlText.tokenize("SELECT 1"), List.of(), /* database= */ null),
             new ClusterContext(
-                settings, null, null, null, null, metadata, null, null, null, null, null),
+                settings, null, null, null, null, metadata, null, null, null, null, null, null),
             admission);
   }
 }

@@ -111,7 +111,7 @@ public final class CoordinatorHost extends Host {
             meters,
             admission,
             transport,
-            context.health()::isNodeAlive,
+            context.topology(),
             process.createEventLoop(),
             random);
     EventLoop deltaLoop = process.createEventLoop();

@@ -704,7 +704,7 @@ class PersistentFaultTest extends ScriptedFixture {
   }
 
   private static boolean isIsolated(CoordinatorHost coordinator) {
-    return coordinator.getServices().context().health().isIsolatedFromNodes();
+    return coordinator.getServices().context().topology().isIsolated();
   }
 
   private void limitMessageSize(Host source, Host destination) {

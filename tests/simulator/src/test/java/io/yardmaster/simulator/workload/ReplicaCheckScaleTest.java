@@ -10,6 +10,7 @@ import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
@@ -108,7 +109,6 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
                 switch (method.getName()) {
                   case "getJournalStatus" -> leader;
                   case "getStatusEpoch" -> image.epoch();
-                  case "isNodeAlive" -> true;
                   default -> null;
                 });
     MetadataView metadata =
@@ -128,6 +128,8 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
             metadata,
             null,
             health,
+            null,
+            new ClusterTopology(() -> image, loop),
             null,
             null);
     JobService.start(

@@ -80,6 +80,8 @@ class ReplicaCheckTest {
               context.master(),
               context.health(),
               context.peerHealth(),
+              context.topology(),
+              context.ownership(),
               context.changes()),
           host.getServices().admission(),
           loop,

@@ -1,7 +1,8 @@
-package io.yardmaster.cluster;
+package io.yardmaster.cluster.topology;
 
 import com.google.common.collect.Maps;
 import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
@@ -12,8 +13,11 @@ import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.ScanReplicas;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,10 +33,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds the nodes that answer the master but not this coordinator, whose loads and scans on them
- * would time out. Probes run on the event loop; the getters are thread-safe.
+ * Measures the nodes' latency for a {@link ClusterTopology}, and finds those that answer the master
+ * but not this coordinator, whose loads and scans on them would time out. Confined to its loop.
  */
-final class NodeReachability {
+public final class NodeProber {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -48,9 +52,9 @@ final class NodeReachability {
   /** The node refuses it on admission, and names each of the missing replicas in 2 KB (Q2). */
   private static final Plan LARGE_REPLY_PLAN = createScanOfMissingReplicas(100);
 
-  private final MetadataView metadata;
+  private final ClusterTopology topology;
+  private final Supplier<MetadataImage> imageSupplier;
   private final StallDetectingStorageClient storageClient;
-  private final Supplier<ClusterStatus> statusSupplier;
   private final EventLoop loop;
 
   /** By node id: the time of the master's last heartbeat when the first probe had failed. */
@@ -59,42 +63,87 @@ final class NodeReachability {
   /** The nodes whose probes request a large reply, from a stalled call until a probe succeeds. */
   private final Set<Long> stalledNodeIds = new HashSet<>();
 
-  private volatile List<String> unreachableAddresses = List.of();
-  private volatile boolean isolated;
-  private volatile boolean reachesMajorities = true;
-  private int nextNodeIndex;
+  /** The nodes that answer this coordinator, although the master has found them dead. */
+  private final LongSet reachedDeadNodeIds = new LongOpenHashSet();
 
-  NodeReachability(
-      MetadataView metadata,
-      StallDetectingStorageClient storageClient,
-      Supplier<ClusterStatus> statusSupplier,
+  private ClusterStatus status = ClusterStatus.getDefaultInstance();
+
+  /** Whether at least half of the live nodes answer, and a majority of each tablet's. */
+  private boolean reachesMajorities = true;
+
+  private int nextNodeIndex;
+  private int deadNodeProbeCount;
+
+  public NodeProber(
+      ClusterTopology topology,
+      Supplier<MetadataImage> imageSupplier,
+      StorageClient storageClient,
       EventLoop loop) {
-    this.metadata = metadata;
-    this.storageClient = storageClient;
-    this.statusSupplier = statusSupplier;
+    this.topology = topology;
+    this.imageSupplier = imageSupplier;
+    this.storageClient = new StallDetectingStorageClient(storageClient, loop);
     this.loop = loop;
   }
 
-  void start() {
+  public void start() {
     loop.schedule(INTERVAL, this::probeNodes);
   }
 
-  List<String> getUnreachableAddresses() {
-    return unreachableAddresses;
+  /** Returns the thread-safe client whose stalled calls make this class probe their nodes. */
+  public StorageClient getMonitoredClient() {
+    return storageClient;
   }
 
-  /** See {@link ClusterHealth#isIsolatedFromNodes}. */
-  boolean isIsolated() {
-    return isolated;
+  /** Passes the master's latest status to the topology, and probes one of its dead nodes. */
+  public void updateStatus(ClusterStatus status) {
+    this.status = status;
+    topology.updateLiveness(status);
+    long[] deadNodeIds =
+        status.getNodesList().stream()
+            .filter(node -> !node.getAlive())
+            .mapToLong(NodeStatus::getNodeId)
+            .toArray();
+    reachedDeadNodeIds.removeIf(topology::isAlive);
+    if (deadNodeIds.length > 0) {
+      probeDeadNode(deadNodeIds[Math.floorMod(deadNodeProbeCount++, deadNodeIds.length)]);
+    }
   }
 
-  /** Returns whether at least half of the live nodes answer, and a majority of each tablet's. */
-  boolean reachesMajorities() {
-    return reachesMajorities;
+  /** Sets the fields of {@code heartbeat} that tell the master which nodes answer here. */
+  public void reportReachability(CoordinatorStatus.Builder heartbeat) {
+    heartbeat
+        .setReachesDeadNodes(!reachedDeadNodeIds.isEmpty())
+        .setMissesLiveNodes(!topology.getUnreachableAddresses().isEmpty())
+        .setReachesMajorities(reachesMajorities);
   }
 
-  CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
-    return sendProbe(image, nodeId, image.newRequest(nodeId).setGetReplicas(PROBE));
+  /** Finds out whether the node is down, or only cut off from the master. */
+  private void probeDeadNode(long nodeId) {
+    MetadataImage image = imageSupplier.get();
+    if (!image.nodes().containsKey(nodeId)) {
+      return;
+    }
+    var _ =
+        sendProbe(image, nodeId)
+            .whenCompleteAsync(
+                (reply, failure) -> {
+                  if (failure == null
+                      && reply.getStatus() == Status.OK
+                      && reply.getEpoch() <= image.epoch()) {
+                    reachedDeadNodeIds.add(nodeId);
+                  } else {
+                    reachedDeadNodeIds.remove(nodeId);
+                  }
+                },
+                loop);
+  }
+
+  private CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
+    long startNanos = loop.nanoTime();
+    CompletableFuture<Reply> reply =
+        sendProbe(image, nodeId, image.newRequest(nodeId).setGetReplicas(PROBE));
+    var _ = reply.thenRun(() -> topology.recordLatency(nodeId, loop.nanoTime() - startNanos));
+    return reply;
   }
 
   private CompletableFuture<Reply> sendProbe(
@@ -128,9 +177,10 @@ final class NodeReachability {
   }
 
   private void probeNodes() {
-    MetadataImage image = metadata.getImage();
+    topology.removeDroppedNodes();
+    MetadataImage image = imageSupplier.get();
     List<Long> liveNodeIds =
-        statusSupplier.get().getNodesList().stream()
+        status.getNodesList().stream()
             .filter(node -> node.getAlive() && image.nodes().containsKey(node.getNodeId()))
             .map(NodeStatus::getNodeId)
             .toList();
@@ -163,7 +213,7 @@ final class NodeReachability {
       MetadataImage image, Map<Long, CompletableFuture<Boolean>> results, int liveNodeCount) {
     loop.schedule(INTERVAL, this::probeNodes);
     LongSet nodeIds = new LongLinkedOpenHashSet();
-    for (NodeStatus node : statusSupplier.get().getNodesList()) {
+    for (NodeStatus node : status.getNodesList()) {
       CompletableFuture<Boolean> result = results.get(node.getNodeId());
       if (result == null) {
         continue;
@@ -183,8 +233,6 @@ final class NodeReachability {
         nodeIds.add(node.getNodeId());
       }
     }
-    unreachableAddresses =
-        nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList();
     boolean reachedMajorities = reachesMajorities;
     reachesMajorities =
         nodeIds.isEmpty()
@@ -192,12 +240,15 @@ final class NodeReachability {
                 && image.partitions().values().stream()
                     .noneMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
     // After one more round, the status shows whether this coordinator is the only one affected.
-    isolated = !reachedMajorities && !reachesMajorities && hasConnectedPeer();
+    boolean isolated = !reachedMajorities && !reachesMajorities && hasConnectedPeer();
+    topology.updateReachability(
+        nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList(),
+        isolated);
   }
 
   /** Without such a peer, a fault of the nodes would make every coordinator unready. */
   private boolean hasConnectedPeer() {
-    return statusSupplier.get().getCoordinatorsList().stream()
+    return status.getCoordinatorsList().stream()
         .filter(peer -> peer.getAlive() && peer.getServing())
         .anyMatch(peer -> peer.getReachesMajorities() || !peer.getMissesLiveNodes());
   }

@@ -1,4 +1,4 @@
-package io.yardmaster.cluster;
+package io.yardmaster.cluster.topology;
 
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.protocol.Reply;
@@ -17,7 +17,7 @@ import java.util.concurrent.Future;
  * Finds the nodes whose replies to reads or writes do not arrive. A lost reply blocks all later
  * ones on its connection, so one sampled call of each connection suffices.
  */
-public final class StallDetectingStorageClient implements StorageClient {
+final class StallDetectingStorageClient implements StorageClient {
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(2);
 
   private record Connection(String address, TrafficClass trafficClass) {}
@@ -29,7 +29,7 @@ public final class StallDetectingStorageClient implements StorageClient {
   private final EventLoop clock;
   private final Map<Connection, SampledCall> sampledCalls = new ConcurrentHashMap<>();
 
-  public StallDetectingStorageClient(StorageClient delegate, EventLoop clock) {
+  StallDetectingStorageClient(StorageClient delegate, EventLoop clock) {
     this.delegate = delegate;
     this.clock = clock;
   }
