@@ -106,7 +106,8 @@ public final class Master implements LeadershipListener {
     NodeProber prober =
         new NodeProber(topology, metadata::getImage, environment.storageClient(), loop);
     CoordinatorHeartbeat heartbeat =
-        new CoordinatorHeartbeat(settings, channel, metadata, topology, prober, digester, isServing);
+        new CoordinatorHeartbeat(
+            settings, channel, metadata, topology, prober, digester, isServing);
     heartbeat.start();
     prober.start();
     String ownAddress = settings.get(CoordinatorSettings.RPC_ADDRESS);
@@ -115,7 +116,12 @@ public final class Master implements LeadershipListener {
     client.openIdBlock();
     PeerHealth peerHealth =
         new PeerHealth(
-            environment.peerClient(), environment.peerServer(), metadata, heartbeat, topology, loop);
+            environment.peerClient(),
+            environment.peerServer(),
+            metadata,
+            heartbeat,
+            topology,
+            loop);
     ClusterContext cluster =
         new ClusterContext(
             settings,

@@ -54,8 +54,7 @@ class RendezvousOwnershipTest {
     assertThat(owners)
         .doesNotContain("e:9010")
         .zipSatisfy(
-            earlierOwners,
-            (owner, earlierOwner) -> assertThat(earlierOwner).isIn(owner, "e:9010"));
+            earlierOwners, (owner, earlierOwner) -> assertThat(earlierOwner).isIn(owner, "e:9010"));
   }
 
   @Test

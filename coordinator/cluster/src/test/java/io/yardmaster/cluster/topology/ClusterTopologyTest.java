@@ -134,7 +134,8 @@ class ClusterTopologyTest {
 
   private void answerProbes(Duration latency) {
     loop.nowNanos += latency.toNanos();
-    pendingReplies.forEach(reply -> reply.complete(Reply.newBuilder().setStatus(Status.OK).build()));
+    pendingReplies.forEach(
+        reply -> reply.complete(Reply.newBuilder().setStatus(Status.OK).build()));
     pendingReplies.clear();
   }
 

@@ -1,8 +1,8 @@
 package io.yardmaster.master.placement;
 
+import io.yardmaster.cluster.topology.FailureDomain;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Measures how much of a tablet one host or rack failure would take. */
@@ -19,10 +19,10 @@ public final class FailureDomains {
       if (other.getId() == node.getId()) {
         continue;
       }
-      if (isSameHost(node.getAddress(), other.getAddress())) {
+      if (FailureDomain.HOST.isShared(node, other)) {
         penalty += SAME_HOST_PENALTY;
       }
-      if (!node.getRack().isEmpty() && node.getRack().equals(other.getRack())) {
+      if (FailureDomain.RACK.isShared(node, other)) {
         penalty++;
       }
     }
@@ -35,17 +35,19 @@ public final class FailureDomains {
    */
   static boolean preservesDomains(
       List<StorageNode> subset, List<StorageNode> nodes, int replicationFactor) {
-    // A node without a rack shares none.
-    return Stream.<Function<StorageNode, Object>>of(
-            node -> node.getAddress().substring(0, node.getAddress().lastIndexOf(':') + 1),
-            node -> node.getRack().isEmpty() ? node : node.getRack())
+    return Stream.of(FailureDomain.HOST, FailureDomain.RACK)
         .allMatch(
-            getDomain ->
-                subset.stream().map(getDomain).distinct().limit(replicationFactor).count()
-                    == nodes.stream().map(getDomain).distinct().limit(replicationFactor).count());
+            domain ->
+                countDomains(subset, domain, replicationFactor)
+                    == countDomains(nodes, domain, replicationFactor));
   }
 
-  private static boolean isSameHost(String address, String otherAddress) {
-    return address.regionMatches(0, otherAddress, 0, address.lastIndexOf(':') + 1);
+  /** A node without a rack counts as a rack of its own. */
+  private static long countDomains(List<StorageNode> nodes, FailureDomain domain, int maxCount) {
+    return nodes.stream()
+        .<Object>map(node -> domain.getName(node).isEmpty() ? node : domain.getName(node))
+        .distinct()
+        .limit(maxCount)
+        .count();
   }
 }

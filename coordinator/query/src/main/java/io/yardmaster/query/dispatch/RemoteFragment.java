@@ -199,9 +199,7 @@ final class RemoteFragment {
 
   /** A probe confirms the master's node status, since the master itself may be partitioned. */
   void failIfNodeIsDead() {
-    if (!running
-        || probing
-        || services.topology().getHealth(scan.nodeId()) != NodeHealth.DEAD) {
+    if (!running || probing || services.topology().getHealth(scan.nodeId()) != NodeHealth.DEAD) {
       return;
     }
     probing = true;

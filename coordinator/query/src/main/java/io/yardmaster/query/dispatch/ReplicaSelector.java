@@ -144,8 +144,7 @@ final class ReplicaSelector {
     TreeMap<NodeHealth, List<Long>> nodeIdsByHealth =
         context.image().nodes().keySet().stream()
             .filter(nodeId -> !context.failures().containsNode(nodeId))
-            .collect(
-                Collectors.groupingBy(topology::getHealth, TreeMap::new, Collectors.toList()));
+            .collect(Collectors.groupingBy(topology::getHealth, TreeMap::new, Collectors.toList()));
     if (nodeIdsByHealth.isEmpty()) {
       throw new YardmasterException(
           ErrorCode.REPLICA_UNAVAILABLE, "Every storage node has failed a fragment of the query");
