@@ -16,6 +16,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.FakeStorageNodes;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
@@ -89,6 +90,21 @@ class CacheCostTest {
 
     assertThat(runPanelOfNextHub()).isZero();
     assertThat(runPlan(rarePanel)).isZero();
+  }
+
+  @Test
+  void scansWhileItsEntryLags() {
+    buildPanel();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.STALLED);
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    for (int load = 0; load < 3; load++) {
+      warehouse.loadRandomRows(events, 5, random);
+      assertThat(runPanelOfNextHub()).isEqualTo(TABLET_COUNT);
+    }
+
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .isEqualTo(Duration.ofSeconds(1));
   }
 
   @Test

@@ -26,6 +26,8 @@ public final class FakeDeltaSource implements DeltaSource {
   public enum Mode {
     EXACT,
     GAP,
+    /** Nothing, as long as the test runs. */
+    STALLED,
     /** Deltas without their rows, as a defect might produce them. */
     LOSE_ROWS
   }
@@ -67,6 +69,9 @@ public final class FakeDeltaSource implements DeltaSource {
             .toList();
     readNanosByPartitionId.merge(
         partitionId, deltas.size() * readTimePerVersion.toNanos(), Long::sum);
+    if (mode == Mode.STALLED) {
+      return new CompletableFuture<>();
+    }
     return completedFuture(mode == Mode.GAP ? Optional.empty() : Optional.of(deltas));
   }
 

@@ -54,6 +54,7 @@ final class CacheEntry {
     final CompletableFuture<Optional<EntryState>> state = new CompletableFuture<>();
     boolean isStored;
     long storedNanos;
+    long requestedNanos;
 
     /** The stored state, or the one whose rewrite is running. */
     @Nullable EntryState retainedState;
@@ -85,6 +86,7 @@ final class CacheEntry {
   private @Nullable MaintainedDefinition replacement;
   private IntList buckets = IntList.of();
   private long reservedBytes;
+  private long builtNanos;
   private boolean hasAdvanced;
   private boolean isClosed;
   private volatile double buildPriority;
@@ -165,6 +167,17 @@ final class CacheEntry {
     return !versions.isEmpty() && reservedBytes == 0;
   }
 
+  /** Returns for how long the oldest unfinished advance has been running since the build. */
+  synchronized long getLagNanos() {
+    for (Version version : versions.values()) {
+      if (version.retainedState == null) {
+        long nowNanos = services.clock().nanoTime();
+        return Math.min(nowNanos - version.requestedNanos, nowNanos - builtNanos);
+      }
+    }
+    return 0;
+  }
+
   double getBuildPriority() {
     return buildPriority;
   }
@@ -224,6 +237,7 @@ final class CacheEntry {
         base = requireNonNull(versions.firstEntry());
       } else {
         hasAdvanced = true;
+        next.requestedNanos = services.clock().nanoTime();
         versions.put(version, next);
       }
     }
@@ -279,6 +293,7 @@ final class CacheEntry {
         return;
       }
       rewritten.retainedState = newest.getValue().retainedState;
+      rewritten.requestedNanos = newest.getValue().requestedNanos;
       versions.put(newest.getKey(), rewritten);
     }
     var _ =
@@ -392,6 +407,9 @@ final class CacheEntry {
     if (state != null) {
       version.isStored = true;
       version.storedNanos = services.clock().nanoTime();
+      if (reservedBytes == 0) {
+        builtNanos = version.storedNanos;
+      }
       if (version.retainedState != null) {
         // Older states would retain the large runs that this rewrite has replaced.
         versions.headMap(number, false).clear();

@@ -3,9 +3,11 @@ package io.yardmaster.resultcache.store;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.view.ViewDefinition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -30,6 +32,9 @@ public final class CacheReader implements AutoCloseable {
    * be queued. Larger scans would overload the nodes if every miss ran one.
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
+
+  /** Queries scan while an entry lags by more than this, and by more than their scan costs. */
+  private static final long MIN_TOLERATED_LAG_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EntryServices services;
   private final EntryStore store;
@@ -235,22 +240,41 @@ public final class CacheReader implements AutoCloseable {
     return entries;
   }
 
-  private static List<CompletableFuture<Optional<EntryState>>> getStates(
+  private List<CompletableFuture<Optional<EntryState>>> getStates(
       List<CacheEntry> entries, PartitionTablets tablets) {
     long savedNanos = tablets.estimateScanNanos() / entries.size();
     return List.copyOf(Lists.transform(entries, entry -> getState(entry, tablets, savedNanos)));
   }
 
-  private static CompletableFuture<Optional<EntryState>> getState(
+  private CompletableFuture<Optional<EntryState>> getState(
       CacheEntry entry, PartitionTablets tablets, long savedNanos) {
     CostAccount account = entry.getAccount();
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
+    if (!state.isDone() && entry.isMaintained() && !entry.isBuilding()) {
+      long toleratedNanos = Math.max(MIN_TOLERATED_LAG_NANOS, tablets.estimateScanNanos());
+      state = limitWait(state, toleratedNanos - entry.getLagNanos());
+    }
     if (!state.isDone()) {
       account.beginWait(savedNanos);
       var _ = state.thenRun(() -> account.endWait(savedNanos));
     }
     var _ = state.thenAccept(value -> value.ifPresent(_ -> account.recordSaving(savedNanos)));
     return state;
+  }
+
+  /** Returns a copy of {@code state} that is empty after the timeout. The advance continues. */
+  private CompletableFuture<Optional<EntryState>> limitWait(
+      CompletableFuture<Optional<EntryState>> state, long timeoutNanos) {
+    if (timeoutNanos <= 0) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    CompletableFuture<Optional<EntryState>> copy = state.copy();
+    EventLoop.Cancellable timer =
+        services
+            .clock()
+            .schedule(Duration.ofNanos(timeoutNanos), () -> copy.complete(Optional.empty()));
+    var _ = copy.thenRun(timer::cancel);
+    return copy;
   }
 }
