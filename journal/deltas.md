@@ -20,6 +20,7 @@ for appends. An upsert or a delete also removes a stored row, its *before image*
 A version is a gap, and its entries are rebuilt, if no coordinator has its rows, if the old version is unreadable
 (`VERSION_COMPACTED`), if lost rows were discarded, or beyond the limits: a write or a deletion above a sixteenth of the
 budget, or more than 65,536 unread upserts. A stored DOUBLE sum has no exact delta, since compaction rounds it anew.
+[The cache's own costs](cache-costs.md#deltas-under-wide-loads) later changed both limits, the concurrency of reads and the pushed columns.
 
 ## Roofline: node CPU per changed key
 
