@@ -44,7 +44,11 @@ row is one run, and rows that differ by less than a factor of two decide nothing
 | The same, each coordinator groups | 535,000 | 288,000 | Backlog | 142 ms. 85 gaps, and a panel p99 of 29 s. |
 | With the write window, the byte parser and one chunk; 11 nodes, 81 panels a second | 401,000 | 390,000 | 437 / 2,003 | No refusal; rowset counts level at 170 |
 | The same on 15 nodes, one owner | 535,000 | 452,000 | 5,029 / 13,997 | The machine was 4% idle. Writes took 1.9 s, and panels collapsed. |
-| The same with three owners, and once more with the default rule | 535,000 | Collapsed | | The load average was about 200, and the driver itself lagged. They show nothing about the design. |
+| The same with the default rule for owners | 535,000 | 308,000 | 5,195 / infinite | 9% idle. Writes took 2.7 s on 9 node cores, a third of the panels missed the cache, and there were 4,672 refusals. |
+
+**G21 has not been met.** In four more runs, one of them with three owners, the cluster got 3 to 7 cores, the driver lagged by seconds, and
+almost no load succeeded. In one, the partition stayed at one visible version for over 5 s. CPU starvation is the likely cause, but that was
+not shown, and a cluster in that state should still finish some loads. Groups that time out after their rows were written are the first suspect.
 
 On the virtual clock, with 120 tables at 10 loads a second each and 50 ms replies, no load takes over 115 ms
 (`GroupRateLimitTest`). With 200 ms replies, a load behind another group takes 206 ms (`OverlappingGroupsTest`).
@@ -62,6 +66,6 @@ stream's tablets about 1,000 rows in each chunk instead of 50. Its gain end to e
 
 ## Next
 
-- Measure G21, G13 and G16, and one owner against three, on an idle machine.
+- Measure G20, G21, G13 and G16, and one owner against three, on an idle machine. Then starve the cluster, and find why its throughput collapses.
 - A forward is encoded as one batch and decoded again. At feature level 4 it could carry the rows by bucket.
 - A group's rows could be written while it waits for its version, at the price of more runs.
