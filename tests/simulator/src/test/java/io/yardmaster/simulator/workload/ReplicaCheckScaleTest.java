@@ -49,7 +49,7 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
   private static final int TABLET_COUNT = 180_000;
   private static final int BUCKET_COUNT = 30;
 
-  /** 35 million rows at 100 ns. */
+  /** 35 million rows at 100 ns. A digest of six columns was measured at about five times that. */
   private static final Duration SCAN_TIME = Duration.ofMillis(3_500);
 
   private final Scheduler clock = new Scheduler(1, null);
