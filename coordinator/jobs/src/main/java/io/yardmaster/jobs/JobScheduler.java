@@ -69,7 +69,7 @@ final class JobScheduler {
     if (isStatusComplete() && pendingCommandCount == 0) {
       kinds.forEach(kind -> createDueJob(kind, jobs, image));
       assignJobs(jobs, image);
-      JobPolicies.listExpiredJobIds(jobs).stream()
+      JobRetention.listExpiredJobIds(jobs).stream()
           .limit(MAX_COMMANDS_PER_ROUND)
           .forEach(jobId -> trackCommand(store.removeJob(jobId)));
     }
@@ -104,7 +104,7 @@ final class JobScheduler {
                 .map(CoordinatorStatus::getRpcAddress)
                 .toList()
             : List.of(cluster.settings().get(CoordinatorSettings.RPC_ADDRESS));
-    var assignments = JobPolicies.planAssignments(jobs, addresses).entrySet();
+    var assignments = cluster.ownership().planJobAssignments(jobs, addresses).entrySet();
     for (var assignment : Iterables.limit(assignments, MAX_COMMANDS_PER_ROUND)) {
       trackCommand(
           store.updateJob(

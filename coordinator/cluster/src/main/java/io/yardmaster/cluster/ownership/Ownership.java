@@ -1,6 +1,9 @@
 package io.yardmaster.cluster.ownership;
 
+import io.yardmaster.metadata.proto.Job;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,4 +33,10 @@ public interface Ownership {
    * have a waiting build. It is true on exactly one of the two, so they never wait for each other.
    */
   boolean hasBuildPrecedence(String peerAddress);
+
+  /**
+   * Returns the new runners, by job id, of the running jobs that should move. Each is one of {@code
+   * eligibleAddresses}. Only the master asks, and it journals the result.
+   */
+  Map<Long, String> planJobAssignments(Collection<Job> jobs, Collection<String> eligibleAddresses);
 }

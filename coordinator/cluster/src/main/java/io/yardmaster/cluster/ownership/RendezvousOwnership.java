@@ -2,8 +2,11 @@ package io.yardmaster.cluster.ownership;
 
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.EventLoop;
+import io.yardmaster.metadata.proto.Job;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,12 @@ public final class RendezvousOwnership implements Ownership {
   @Override
   public boolean hasBuildPrecedence(String peerAddress) {
     return peerAddress.compareTo(ownAddress) < 0;
+  }
+
+  @Override
+  public Map<Long, String> planJobAssignments(
+      Collection<Job> jobs, Collection<String> eligibleAddresses) {
+    return JobBalancer.planAssignments(jobs, eligibleAddresses);
   }
 
   private @Nullable String findPeer(List<CoordinatorStatus> coordinators, long tableId, int rank) {

@@ -10,6 +10,7 @@ import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
@@ -130,7 +131,7 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
             health,
             null,
             new ClusterTopology(() -> image, loop),
-            null,
+            new RendezvousOwnership("coordinator:9010", List::of, _ -> true, loop),
             null);
     JobService.start(
         context,

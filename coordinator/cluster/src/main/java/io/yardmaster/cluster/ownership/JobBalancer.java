@@ -1,26 +1,17 @@
-package io.yardmaster.jobs;
+package io.yardmaster.cluster.ownership;
 
-import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.proto.Job;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Which coordinator runs each job, and which finished jobs are kept. Pure functions. */
-final class JobPolicies {
-  static final int MAX_FINISHED_JOBS_PER_KIND = 100;
-
-  /** Leaves most of {@link Jobs#MAX_TOTAL_BYTES} to unfinished jobs. */
-  static final int MAX_FINISHED_BYTES_PER_KIND = 1 << 20;
-
-  private JobPolicies() {}
+/** Spreads jobs by count. Jobs are few and long, so a hash would leave some coordinators idle. */
+final class JobBalancer {
+  private JobBalancer() {}
 
   /**
    * Returns the new runners, by job id, with which every running job is on one of {@code addresses}
@@ -54,28 +45,5 @@ final class JobPolicies {
       target.getValue().add(jobId);
       assignments.put(jobId, target.getKey());
     }
-  }
-
-  /** Returns the finished jobs beyond the limits. The last to finish of each kind always stays. */
-  static List<Long> listExpiredJobIds(Collection<Job> jobs) {
-    List<Job> newestFirst =
-        jobs.stream()
-            .filter(Jobs::isFinished)
-            .sorted(
-                Comparator.comparingLong(Job::getUpdateTimeMillis)
-                    .thenComparingLong(Job::getId)
-                    .reversed())
-            .toList();
-    Map<String, Integer> countsByKind = new HashMap<>();
-    Map<String, Integer> bytesByKind = new HashMap<>();
-    List<Long> expiredJobIds = new ArrayList<>();
-    for (Job job : newestFirst) {
-      int count = countsByKind.merge(job.getKind(), 1, Integer::sum);
-      int bytes = bytesByKind.merge(job.getKind(), job.getSerializedSize(), Integer::sum);
-      if (count > MAX_FINISHED_JOBS_PER_KIND || bytes > MAX_FINISHED_BYTES_PER_KIND) {
-        expiredJobIds.add(job.getId());
-      }
-    }
-    return expiredJobIds;
   }
 }
