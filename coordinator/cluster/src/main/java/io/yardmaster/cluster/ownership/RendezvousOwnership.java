@@ -43,8 +43,7 @@ public final class RendezvousOwnership implements Ownership {
     int ownerCount =
         ownerCounts.recordLoad(
             tableId, rowBytes, maxGroupBytes, coordinators.size(), clock.nanoTime());
-    return findPeer(
-        coordinators, tableId, computeRank(coordinators, tableId, ownAddress) % ownerCount);
+    return findPeer(coordinators, tableId, computeOwnRank(coordinators, tableId) % ownerCount);
   }
 
   /** All partitions of a table have its first owner, which has the rows of the grouped loads. */
@@ -73,32 +72,43 @@ public final class RendezvousOwnership implements Ownership {
   }
 
   private @Nullable String findPeer(List<CoordinatorStatus> coordinators, long tableId, int rank) {
-    for (int index = 0; index < coordinators.size(); index++) {
-      String address = coordinators.get(index).getRpcAddress();
-      if (computeRank(coordinators, tableId, address) == rank) {
-        return isHealthyPeer(address) ? address : null;
-      }
+    String address = null;
+    for (int step = 0; step <= rank; step++) {
+      address = findSuccessor(coordinators, tableId, address);
     }
-    return null;
+    return address != null && isHealthyPeer(address) ? address : null;
   }
 
   private boolean isHealthyPeer(String address) {
     return !address.equals(ownAddress) && isPeerHealthy.test(address);
   }
 
-  /** Counts the coordinators with a higher score, or the same score and a lower address. */
-  private static int computeRank(
-      List<CoordinatorStatus> coordinators, long tableId, String address) {
-    long score = computeScore(tableId, address);
-    int rank = 0;
+  /** Returns the address of the rank after {@code previous}, or of the first if that is null. */
+  private static @Nullable String findSuccessor(
+      List<CoordinatorStatus> coordinators, long tableId, @Nullable String previous) {
+    String successor = null;
     for (int index = 0; index < coordinators.size(); index++) {
-      String otherAddress = coordinators.get(index).getRpcAddress();
-      long otherScore = computeScore(tableId, otherAddress);
-      if (otherScore > score || (otherScore == score && otherAddress.compareTo(address) < 0)) {
-        rank++;
+      String address = coordinators.get(index).getRpcAddress();
+      if ((previous == null || isRankedBefore(tableId, previous, address))
+          && (successor == null || isRankedBefore(tableId, address, successor))) {
+        successor = address;
       }
     }
+    return successor;
+  }
+
+  private int computeOwnRank(List<CoordinatorStatus> coordinators, long tableId) {
+    int rank = 0;
+    for (int index = 0; index < coordinators.size(); index++) {
+      rank += isRankedBefore(tableId, coordinators.get(index).getRpcAddress(), ownAddress) ? 1 : 0;
+    }
     return rank;
+  }
+
+  private static boolean isRankedBefore(long tableId, String address, String otherAddress) {
+    long score = computeScore(tableId, address);
+    long otherScore = computeScore(tableId, otherAddress);
+    return score > otherScore || (score == otherScore && address.compareTo(otherAddress) < 0);
   }
 
   private static long computeScore(long tableId, String address) {
