@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model) of clients' histories under faults.
 - **Symptom.** The small loads of the tables that it owned failed after 30 s everywhere, with no alert, and it stayed ready.
 - **Cause.** Ownership needed only its heartbeat and its answer to a probe, and neither involved the nodes.
-- **Fix.** Each coordinator probes the live nodes (`NodeReachability`). If one answers the master but not this coordinator, it
+- **Fix.** Each coordinator probes the live nodes (`NodeProber`). If one answers the master but not this coordinator, it
   fails its peers' probes, so they take their forwarded loads back and commit them. It also raises an alert. If most nodes are
   unreachable, `/api/ready` is 503 and connectors are no longer sent to it.
 - **Cost.** Up to 32 small calls a second from each coordinator. Forwarded loads wait about 6 s when the fault begins, longer

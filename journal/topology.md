@@ -1,0 +1,77 @@
+# Ownership and topology
+
+## Problem
+
+The next steps toward 1,000 nodes change two decisions: which coordinator does a piece of work, and which node gets a replica or a scan. Neither had one owner.
+Coordinators were chosen in four places (load forwarding, deltas, entry copies and jobs), and `ingest` and `result-cache` each built their own `TableOwnership`.
+A node's liveness was in the coordinator's heartbeat, its reachability in `NodeReachability`, its penalty in the query dispatcher's `NodeResponsiveness`, and its host and rack in
+the master's `FailureDomains`. No class could see all of them, and none knew a node's latency.
+
+## Design
+
+`ClusterContext` has both interfaces. They were defined over the existing behavior, without a change of policy or format.
+
+| `Ownership` (`RendezvousOwnership`) | Asked by | Policy |
+|---|---|---|
+| `routeLoad` | `LoadForwarder` | Rendezvous hashing of the table id, with [more owners at a high byte rate](large-groups.md) |
+| `findDeltaOwner` | `DeltaContext` | The table's first owner, for all its partitions and tablets |
+| `listEntryOwners`, `hasBuildPrecedence` | `PeerEntryCopier` | Every healthy peer; the lower address builds |
+| `planJobAssignments` | `JobScheduler` | Equal job counts, with the fewest moves |
+
+The first owner is that of release 0.3.0, also where two addresses have equal hash codes; a unit test holds that release's computation. Further owners get only loads, and also
+at feature level 3, because any coordinator of either release accepts a forwarded load.
+
+| `Topology` (`ClusterTopology`) | Source | Asked by |
+|---|---|---|
+| `isAlive` | The master's status, every 250 ms | Replica writes, `PartitionGuard`, scans, the replica check, the console |
+| `getHealth` | That, and `penalizeNode` after a failed or slow scan | `ReplicaSelector`, `RemoteFragment` |
+| `getUnreachableAddresses`, `isIsolated` | `NodeProber` | Readiness, peers' probes, alerts |
+| `getLocation`, `FailureDomain` | The journaled node; all nodes are in one zone | Placement and repair use `FailureDomain`, on the image that they plan with |
+| `getLatencyNanos` | Round trips of the existing probes | No policy yet |
+
+`NodeProber` is the former `NodeReachability` with the heartbeat's probes of dead nodes. It and `StallDetectingStorageClient` only measure: no consumer reads them.
+
+## What stays separate
+
+| Class | Why |
+|---|---|
+| `NodeHeartbeat`, `NodeMonitor` | They are the source of `isAlive`, and also tell nodes the epoch and register them. The master's publishing, placement and repair read them directly. The topology's copy is up to 250 ms older, and after a failover it is the former master's, whereas placement needs a node that *this* master has reached (`isConfirmedAlive`). The grace period of a dead node also starts again with each master. |
+| `NodeLinks` | It asks whether two nodes reach each other, by running fragments. Both can be healthy, and only shuffles care. |
+| `RepairFailures` | It records the failures of one tablet's replica, and clones between two nodes. One bad replica must not turn scans away from the node's others. |
+| `HedgePolicy`, `TransactionBacklog` | They measure the duration of scans and transactions over all nodes, which includes the work and the queues. |
+| `FailureDomains` | It keeps placement's weights: a shared host is worse than any number of shared racks. |
+
+## Checks and cost
+
+The simulator is deterministic, so it can show that a refactoring changed nothing. Seeds 1 to 300 gave the same value for each of its counters before and after, and the traces of
+seeds 1 to 6 (66,000 lines) were identical byte for byte.
+
+CPU time and allocation of one call, in a loop on a shared machine; the lower of two runs:
+
+| Call | Before | After |
+|---|---|---|
+| A table's owner, among 3 coordinators | 394 ns, 512 B | 28 ns, 0 B |
+| The same among 20 | 1,140 ns, 664 B | 123 ns, 0 B |
+| A node's health, among 1,000 with 10 penalized | 12 ns, 24 B | 13 ns, 0 B |
+
+The first version computed each coordinator's rank, on the guess that a quadratic loop over so few would beat a sort. It took 1,910 ns among 20.
+`routeLoad` takes 206 to 435 ns and 192 B in all, once for each load: `OwnerCounts` moved unchanged, and keeps byte rates in a Guava cache, which locks a segment.
+`listEntryOwners` also builds a list, before calls to each of its members.
+
+## What to build behind them
+
+**Ownership**
+
+1. **Balance by load.** `routeLoad` already sees each table's bytes. Send those rates in the coordinator's heartbeat, and let the master's status return weights, with a lower one for
+   itself, and overrides for the hottest tables. All coordinators must use the same inputs, so this needs a `Feature`; below it, keep the present hash.
+2. **Divide a table's deltas.** `findDeltaOwner` gets the partition id and ignores it. An owner for each bucket also needs `ChunkPusher` and `DeltaFetcher` to split their messages.
+3. **Move without a stall.** A new observer takes its tables as soon as it serves, with no deltas. Raise its weight gradually.
+4. **Large entries on few coordinators.** `listEntryOwners` then needs the entry as a parameter, and queries need a route to the owner.
+
+**Topology**
+
+1. **Zones.** Journal one in `StorageNode`, return it from `FailureDomain.ZONE`, and weigh it in `FailureDomains`, which ignores zones. A coordinator needs a setting for its own.
+2. **Latency.** Each second, 32 nodes are probed, so among 1,000 a node's average follows a change only within minutes, and it includes no scan queue. That suffices to tell zones apart.
+   Choosing the least loaded replica needs samples of real calls, which `StallDetectingStorageClient` sees. Timeouts can then be multiples of the latency.
+3. **One health for reads and writes.** Only scans penalize nodes or avoid penalized ones, and replica selection does not avoid an unreachable node until a scan on it fails.
+4. **A lost zone** is many dead nodes with one location. Detect it in `NodeMonitor.isExpired`, which is what starts the copies.
