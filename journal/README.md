@@ -1,6 +1,6 @@
 # Design decisions
 
-One file per decision, with its options, numbers and wrong guesses. G1 to G19 name the performance goals, and S1 to S14 the
+One file per decision, with its options, numbers and wrong guesses. G1 to G29 name the performance goals, and S1 to S15 the
 safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs) has one file for each bug, by its id,
 and [open-bugs.md](open-bugs.md) lists what remains of them.
 
@@ -12,6 +12,9 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Freezing the storage protocol](protocol-freeze.md)
 - [The baseline](baseline.md)
 - [A journaled feature level](feature-level.md)
+- [Serving only from feature level 3](minimum-feature-level.md)
+- [One commit record, with preconditions that replay decides](commit-record.md)
+- [One runner for long work](jobs.md)
 - [Comparing the coordinators' metadata](metadata-digest.md)
 - [Catching up when a snapshot copy outlasts the log](snapshot-catch-up.md)
 - [Stored row counts and sizes](partition-statistics.md)
@@ -65,6 +68,10 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Sixty thousand loads a minute, for ten minutes](sustained-rate.md)
 - [Load shapes that the benchmark lacked](load-shapes.md)
 - [UPDATE without lost updates](update-conflicts.md)
+- [From a body's bytes to each tablet's columns](load-parsing.md)
+- [Large groups, overlapping groups, and who groups](large-groups.md)
+- [Loads wait for memory](load-memory.md)
+- [From encoded rows to the replicas](write-window.md)
 
 ## SQL and queries
 
@@ -97,6 +104,9 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Query shapes that the benchmark lacked](query-shapes.md)
 - [One owner for memory, queues and CPU time](admission.md)
 - [Loads and dashboards beside heavy neighbors](heavy-neighbors.md)
+- [Cheap requests beside costly ones](cheap-requests.md)
+- [The cache's own costs](cache-costs.md)
+- [Deep expressions and long lists of rows](generated-sql.md)
 
 ## Testing
 
@@ -112,3 +122,5 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Checking the corrections at scale](verification-of-corrections.md)
 - [An independent check of the promises](promise-check.md)
 - [A review of the checks that were changed after a failure](loosened-checks.md)
+- [Production traffic, and how to check it without its rows](production-traffic.md)
+- [Running the tests in parallel](parallel-tests.md)

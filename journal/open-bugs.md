@@ -44,6 +44,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | No fix tried: the spool knows neither tables nor users. | `repeatsLoadWhileOtherLoadsFillSpool` |
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
+| [Large groups](large-groups.md) | A partition's queue refuses a load only after it was parsed, and an owner decodes a forwarded load before it reserves memory for it. | No fix tried. | none |
+| [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
 | [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No statement writes several tables yet. | none |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients are compared at their shown scale: `1.0 / 250000 > 1.0 / 500000` is false. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
@@ -59,6 +61,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | No fix tried: refusing all logins without a master would lock out operators. | `partitionedCoordinatorRefusesReplacedPassword` |
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
+| [Cache costs](cache-costs.md) | Past the upsert rate that maintenance can follow, cached panels are slower than scans. | The old rows are still read from the nodes. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
 | **Nodes and repair** | | | |

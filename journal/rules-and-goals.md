@@ -41,3 +41,13 @@ Comments and journal entries cite these by number.
 | G17 | On eight randomly drawn workloads, a third of that release's load p99, and none clearly slower |
 | G18 | 200 two-phase writers checkpoint into one partition every 2 s: no refusal, and a p99 under 300 ms for each phase |
 | G19 | Beside analysts, slow readers, bulk loads or large DDL, load and panel p99 at most double, or stay under 150 ms |
+| G20 | Under production traffic of 100 MB/s, a load p99 of 500 ms and a panel p99 of 200 ms, without refusals; 1 s with slow nodes. 200 MB/s sustained. |
+| G21 | Into one table of 48 buckets with panels, 535,000 rows a second: appends, upserts or partial updates. 200 two-phase writers of 1 MB every 5 s. |
+| G22 | A coordinator spends 2 and 2.5 µs on an event row in CSV and JSON, and 16 and 22 µs on a shipment row. One stream reaches 300 MB/s, and half of that beside slow nodes. |
+| G23 | 28 of 32 realistic panels take under 50 ms of CPU. 300 BI queries a second on 35 million changing rows have a p99 of 500 ms. |
+| G24 | 3,000 selective queries a second on changing rows have a p99 of 100 ms. |
+| G25 | Beside three times the capacity in uncached queries, the p99 of loads, cached panels and look-ups at most doubles, or stays under 150 ms. |
+| G26 | 1,000 nodes take 1 GB/s, 1,000 BI and 10,000 selective queries a second for 10 minutes, with both p99s under 1 s, on at most 12 coordinators of 8 cores. |
+| G27 | Twice the coordinators give 1.8 times the sustained rate and the cache's capacity. |
+| G28 | Under that traffic, a killed master stalls loads for 0.5 s, slow or restarting nodes fail no request, and p99s recover within 30 s from a lost zone or a restart of all coordinators. |
+| G29 | With 3 million tablets, a report costs the master 1 µs for each replica, and its other background work follows the rate of change. |
