@@ -15,6 +15,7 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Serving only from feature level 3](minimum-feature-level.md)
 - [One commit record, with preconditions that replay decides](commit-record.md)
 - [One runner for long work](jobs.md)
+- [Ownership and the topology](topology.md)
 - [Comparing the coordinators' metadata](metadata-digest.md)
 - [Catching up when a snapshot copy outlasts the log](snapshot-catch-up.md)
 - [Stored row counts and sizes](partition-statistics.md)

@@ -68,7 +68,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Wide scans](bugs/wide-scans.md) | More than three coordinators, or shuffles, that scan whole rows of a wide UNIQUE table can exhaust a small node's heap. | Each coordinator counts only its own scans. | none |
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
 | [Cloned rowsets](bugs/cloned-rowsets.md) | Until a moved replica of a young, busy tablet is compacted, loads with a version of their own get retryable refusals. With a `max_rowset_count` below 500, two such moves can stop all loads. | Promotions now wait, but no reply reveals the limit. Admission by a majority of the replicas was not tried. | `admitsUngroupedLoadBesideUncompactedClones`, `loadsContinueWhileMajorityIsDecommissioned` |
-| [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | No fix tried: no progress is stored, and compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
+| [RA8](bugs/ra8.md) | The background check compares no DOUBLE sums. | No fix tried: compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
 | [RC13](bugs/rc13.md) | Compaction takes the space that is left for loads. | Two policies failed; the frozen node decides. | `acceptsLoadsWhileLiveRowsFitTheDisk` |

@@ -30,6 +30,7 @@ Other builds and clusters shared the machine in all of these runs, so they overs
 | Compilation in a fresh clone, beside that of the previous release | 12 | | 4 | 37 s |
 | All regular tests, before any time was recorded | 12 | 5 | 40 to 58 | 685 s; 3,488 passed, none failed |
 | The static checks within that run, with two threads | | | | 379 s |
+| A fresh clone with the long tests below, on the nearly idle machine | 32 | 8 | 8 to 30 | 450 s for 3,995 tests. Six failed, all from that day's changes and none from timing. |
 
 The classes of that run add up to 2,759 s, and the longest took 107 s. With the long tests below, the sum is 3,700 s: eight minutes
 on eight shards if the machine were as busy.

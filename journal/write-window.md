@@ -92,3 +92,8 @@ One node, a DUPLICATE table with random keys, unlimited compaction rates; proces
 
 **Rows in an item matter, and their order does not.** A node makes each item a sorted run, pays for each column of each run, and rewrites a rowset that has several.
 So a group should be one chunk, and a stream's chunks as large as memory allows. Sorting on the coordinator is not used; why it was slower for wide rows is unexplained.
+
+## Guarantees of the new shares
+
+`write_windows` and `lagging_writes` first had guarantees of 1% and 2% of the heap. That shrank the shared remainder, and with it the longest statement that a coordinator can parse, by 8%;
+`ParseTreeMemoryTest` caught it. Taking them from the loads' guarantee broke that share's own test. Both only make a load faster, so they now have 0% and 1%.

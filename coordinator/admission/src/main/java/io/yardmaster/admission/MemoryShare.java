@@ -8,6 +8,8 @@ public enum MemoryShare {
   WRITE_WINDOWS,
   /** The rows of committed loads that only slow replicas still need. */
   LAGGING_WRITES,
+  /** The large headers of HTTP connections. */
+  HTTP_HEADERS,
   /** The operators and fetched pages of running queries. */
   QUERIES,
   /** The part of {@link #QUERIES} that stays reserved for as long as clients take to read. */

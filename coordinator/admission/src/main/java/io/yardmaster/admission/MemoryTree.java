@@ -84,8 +84,9 @@ final class MemoryTree {
             MAX_LOAD_MEMORY.name(),
             loadBytes > 0 ? loadBytes : heapBytes / 4,
             10),
-        new Branch(MemoryShare.WRITE_WINDOWS, DERIVED_LIMIT, heapBytes / 16, 1),
-        new Branch(MemoryShare.LAGGING_WRITES, DERIVED_LIMIT, heapBytes / 16, 2),
+        new Branch(MemoryShare.HTTP_HEADERS, DERIVED_LIMIT, heapBytes / 32, 0),
+        new Branch(MemoryShare.WRITE_WINDOWS, DERIVED_LIMIT, heapBytes / 16, 0),
+        new Branch(MemoryShare.LAGGING_WRITES, DERIVED_LIMIT, heapBytes / 16, 1),
         new Branch(MemoryShare.QUERIES, "totalQueryMemoryBytes", queryBytes, 5),
         new Branch(
             MemoryShare.PLAN_CACHE,

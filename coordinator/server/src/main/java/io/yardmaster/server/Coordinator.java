@@ -264,7 +264,12 @@ public final class Coordinator implements AutoCloseable {
     addComponent(clientPorts)
         .open(
             () -> MysqlServer.start(settings, sessions, authenticator, admission, mysqlConnections),
-            () -> HttpServer.start(settings, router, httpConnections));
+            () ->
+                HttpServer.start(
+                    settings,
+                    router,
+                    httpConnections,
+                    admission.getMemory(MemoryShare.HTTP_HEADERS)));
   }
 
   /** Without a master it gives up early, so that {@code /api/ready} can tell an operator why. */

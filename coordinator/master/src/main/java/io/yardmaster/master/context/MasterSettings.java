@@ -106,7 +106,7 @@ public final class MasterSettings {
       Setting.ofBoolean(
           "bootstrap_for_adoption",
           false,
-          "Makes a new cluster refuse clients retryably until `adopt run` has ended. ");
+          "Makes a new cluster refuse clients retryably until `adopt run` has ended.");
 
   public static final List<Setting<?>> ALL =
       List.of(

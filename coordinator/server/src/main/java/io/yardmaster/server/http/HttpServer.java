@@ -22,7 +22,6 @@ import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.security.SecuritySettings;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Listens for HTTP clients. With a certificate, the same port also serves HTTPS. */
@@ -39,11 +38,13 @@ public final class HttpServer implements AutoCloseable {
   private final Duration idleTimeout;
   private final ConnectionLimiter connections;
 
-  private final Semaphore headerBytes = HeaderMemory.createSharedBytes();
+  private final Budget headerMemory;
   private final ClientListener listener;
 
-  private HttpServer(Settings settings, HttpRouter router, ConnectionLimiter connections) {
+  private HttpServer(
+      Settings settings, HttpRouter router, ConnectionLimiter connections, Budget headerMemory) {
     this.connections = connections;
+    this.headerMemory = headerMemory;
     this.router = router;
     tls = ClientTls.createContext(settings);
     tlsRequired = settings.get(SecuritySettings.CLIENT_TLS_REQUIRED);
@@ -64,8 +65,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   public static HttpServer start(
-      Settings settings, HttpRouter router, ConnectionLimiter connections) {
-    return new HttpServer(settings, router, connections);
+      Settings settings, HttpRouter router, ConnectionLimiter connections, Budget headerMemory) {
+    return new HttpServer(settings, router, connections, headerMemory);
   }
 
   public int getPort() {
@@ -97,7 +98,7 @@ public final class HttpServer implements AutoCloseable {
     // Otherwise idle pooled connections would lock out all other clients after a burst.
     Budget budget = connections.getBudget();
     boolean allowsKeepAlive = budget.getFreeAmount() >= Math.ceilDiv(budget.getLimit(), 10);
-    RequestDecoder decoder = new RequestDecoder(MAX_HEADER_BYTES, new HeaderMemory(headerBytes));
+    RequestDecoder decoder = new RequestDecoder(MAX_HEADER_BYTES, headerMemory);
     pipeline.addLast(
         new IdleStateHandler(
             /* observeOutput= */ true, 0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),

@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.Reservation;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,21 +36,30 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** Each takes about 150 bytes of heap, however short it is. */
   private static final int MAX_HEADER_COUNT = 200;
 
+  /** The limit on connections bounds the memory of smaller headers. */
+  private static final int UNRESERVED_BYTES = 32 << 10;
+
+  /** Headers are in the decoder's buffer, in the request and in the call. */
+  private static final long COPY_COUNT = 3;
+
   private final int maxHeaderBytes;
-  private final HeaderMemory memory;
+
+  /** Lasts until the connection closes, because the decoder keeps its buffer. */
+  private final Reservation memory;
+
   private int headerBytes;
   private int headerCount;
   private boolean isPaused;
   private boolean hasDeferredShutdown;
 
-  RequestDecoder(int maxHeaderBytes, HeaderMemory memory) {
+  RequestDecoder(int maxHeaderBytes, Budget headerMemory) {
     super(
         new HttpDecoderConfig()
             .setMaxHeaderSize(maxHeaderBytes)
             .setMaxChunkSize(RequestBody.MAX_BUFFERED_BYTES)
             .setHeadersFactory(
                 DefaultHttpHeadersFactory.headersFactory().withValueValidation(false)));
-    this.memory = memory;
+    memory = new Reservation(headerMemory);
     this.maxHeaderBytes = maxHeaderBytes;
   }
 
@@ -99,7 +110,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
     // An unfinished line stays in the input.
     int pendingBytes = consumedBytes == 0 && messages.isEmpty() ? input.readableBytes() : 0;
-    if (!memory.tryReserve(Math.min(headerBytes + pendingBytes, maxHeaderBytes))) {
+    int countedBytes = Math.min(headerBytes + pendingBytes, maxHeaderBytes) - UNRESERVED_BYTES;
+    if (!memory.tryGrowTo(COPY_COUNT * countedBytes, /* headroomBytes= */ 0)) {
       // Connectors retry a lost connection, but misread each other's error replies.
       logger.warn(
           "Closing the connection from {}: the memory for large HTTP headers is exhausted",

@@ -7,7 +7,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.ConnectionLimiter;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
@@ -17,7 +19,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.MatchResult;
@@ -40,6 +41,9 @@ class HttpServerTest {
 
   private final CompletableFuture<IOException> bodyFailure = new CompletableFuture<>();
   @AutoClose private final ThreadEventLoop clock = new ThreadEventLoop("timers");
+  private final Budget headerMemory =
+      new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 256 << 20)
+          .getMemory(MemoryShare.HTTP_HEADERS);
   private HttpServer server;
   private Socket socket;
 
@@ -61,7 +65,8 @@ class HttpServerTest {
         HttpServer.start(
             Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"),
             router,
-            createLimiter(100));
+            createLimiter(100),
+            headerMemory);
     socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     socket.setSoTimeout(60_000);
   }
@@ -100,28 +105,18 @@ class HttpServerTest {
   }
 
   @Test
-  void returnsTheMemoryOfLargeHeadersWhenTheirConnectionCloses() throws IOException {
-    String request = "GET /health HTTP/1.1\r\nvalue: " + "x".repeat(1_000_000) + "\r\n" + CLOSE;
-    int connectionCount = 2 * HeaderMemory.createSharedBytes().availablePermits() / 3_000_000;
-
-    for (int i = 0; i < connectionCount; i++) {
-      try (Socket client = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
-        client.getOutputStream().write(request.getBytes(UTF_8));
-        assertThat(client.getInputStream()).asString(UTF_8).endsWith("healthy");
-      }
-    }
-  }
-
-  @Test
-  void closesConnectionWhoseHeadersExceedTheSharedMemory() {
-    EmbeddedChannel channel =
-        new EmbeddedChannel(new RequestDecoder(1 << 20, new HeaderMemory(new Semaphore(300_000))));
+  void closesConnectionWhoseHeadersExceedTheirMemoryAndReturnsIt() {
+    long otherBytes = headerMemory.getLimit() - 300_000;
+    headerMemory.reserve(otherBytes);
+    EmbeddedChannel channel = new EmbeddedChannel(new RequestDecoder(1 << 20, headerMemory));
 
     channel.writeInbound(Unpooled.copiedBuffer(PUT + "value: " + "x".repeat(100_000), UTF_8));
     assertThat(channel.isOpen()).isTrue();
+    assertThat(headerMemory.getUsedAmount()).isGreaterThan(otherBytes);
     channel.writeInbound(Unpooled.copiedBuffer("x".repeat(100_000), UTF_8));
 
     assertThat(channel.isOpen()).isFalse();
+    assertThat(headerMemory.getUsedAmount()).isEqualTo(otherBytes);
   }
 
   @Test
@@ -165,7 +160,8 @@ class HttpServerTest {
   @Test
   void doesNotKeepLastConnectionSlotAlive() throws IOException {
     Settings settings = Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0");
-    try (HttpServer fullServer = HttpServer.start(settings, new HttpRouter(), createLimiter(1));
+    try (HttpServer fullServer =
+            HttpServer.start(settings, new HttpRouter(), createLimiter(1), headerMemory);
         Socket client = new Socket(InetAddress.getLoopbackAddress(), fullServer.getPort())) {
       client.setSoTimeout(60_000);
       client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
@@ -210,7 +206,8 @@ class HttpServerTest {
         Settings.DEFAULTS
             .with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0")
             .with(HttpSettings.HTTP_IDLE_TIMEOUT, "1500ms");
-    try (HttpServer timedServer = HttpServer.start(settings, router, createLimiter(100));
+    try (HttpServer timedServer =
+            HttpServer.start(settings, router, createLimiter(100), headerMemory);
         Socket client = new Socket(InetAddress.getLoopbackAddress(), timedServer.getPort())) {
       client.setReceiveBufferSize(256 << 10);
       client.getOutputStream().write(("GET /large HTTP/1.1\r\n" + CLOSE).getBytes(UTF_8));

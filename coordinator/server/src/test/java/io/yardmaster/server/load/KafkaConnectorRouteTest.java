@@ -393,7 +393,8 @@ class KafkaConnectorRouteTest {
                 Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"),
                 router,
                 new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock)
-                    .createHttpConnectionLimiter(100));
+                    .createHttpConnectionLimiter(100),
+                MEMORY);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.setSoTimeout(60_000);
       socket.getOutputStream().write(request.getBytes(UTF_8));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
@@ -120,7 +121,9 @@ class LoadSecurityTest {
                 settings,
                 router,
                 new Admission(settings, new SimpleMeterRegistry(), clock)
-                    .createHttpConnectionLimiter(100))) {
+                    .createHttpConnectionLimiter(100),
+                new Admission(settings, new SimpleMeterRegistry(), clock)
+                    .getMemory(MemoryShare.HTTP_HEADERS))) {
       assertThat(
               new Curl("https://127.0.0.1:" + server.getPort(), "")
                   .fetchText("/", "--cacert", certificate))

@@ -93,6 +93,10 @@ class PrivilegeTest {
       SHOW REPLICA DISTRIBUTION FROM open
       SHOW DATA FROM secret
       SHOW TRANSACTION FROM other
+      SHOW JOBS
+      PAUSE JOB 1
+      RESUME JOB 1
+      CANCEL JOB 1
       SHOW ALL GRANTS
       SHOW GRANTS FOR root
       SHOW ROLES
