@@ -30,6 +30,7 @@ tablets. So a hash places each tablet on a ring, and the wall clock gives a new 
 that was. The hash also spreads a large partition over the week, and so over the nodes.
 
 A step scans the tablets that are due, at most 256, and journals the cursor. Listing them takes one hash for each tablet of the cluster, about 1,000 times a week.
+Tablets that gave no digest wait in a retry queue; [JOBS-1](bugs/jobs-1.md) has its design.
 
 Concurrency is a quarter of the node count, so the time of a pass depends on the data of one node and not on the size of the tier. Each scan takes a permit of `PACED_FRAGMENTS`.
 The job waits for one permit at a time, as a query does. A permit that times out after a minute lets its fragment start anyway, so 75 waiting ones would have bypassed the limit.

@@ -86,10 +86,14 @@ final class JobScheduler {
   }
 
   private void createDueJob(JobKind kind, Collection<Job> jobs, MetadataImage image) {
-    Optional<Job> previous = findNewestJob(kind, jobs);
-    if (previous.map(Jobs::isFinished).orElse(true)) {
+    Optional<Job> stored = findNewestJob(kind, jobs);
+    if (stored.map(Jobs::isFinished).orElse(true)) {
+      // When the feature level is raised, the first journaled job continues the soft one.
+      Optional<Job> previous = stored.or(() -> findNewestJob(kind, store.listSoftJobs()));
       // With a name, replay refuses a duplicate from a former master.
-      kind.planNextJob(previous, loop.currentTimeMillis())
+      previous
+          .filter(job -> !Jobs.isFinished(job))
+          .or(() -> kind.planNextJob(previous, loop.currentTimeMillis()))
           .map(job -> job.toBuilder().setKind(kind.getName()).setName("periodic").build())
           .ifPresent(job -> trackCommand(store.createJob(job, image)));
     }

@@ -8,6 +8,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -30,6 +31,11 @@ final class JobStore {
   /** Returns an immutable map, which is the same object until a job changes. */
   PSortedMap<Long, Job> getJobs(MetadataImage image) {
     return image.supports(Feature.JOBS) ? image.jobs() : softJobs;
+  }
+
+  /** Returns the soft jobs, which stay as they were when the feature level was raised. */
+  Collection<Job> listSoftJobs() {
+    return softJobs.values();
   }
 
   void discardSoftJobs() {

@@ -79,7 +79,13 @@ public final class ReplicaCheck implements JobKind {
         startMillis -= delayMillis; // Each tablet keeps its time.
       }
     }
-    previous.ifPresent(job -> state.addAllInconsistencies(listInconsistencies(job)));
+    previous
+        .flatMap(job -> JobCodec.tryDecode(job, ReplicaCheck::decodeState))
+        .ifPresent(
+            previousState ->
+                state
+                    .addAllInconsistencies(previousState.getInconsistenciesList())
+                    .addAllRetries(previousState.getRetriesList()));
     return Optional.of(
         Job.newBuilder()
             .setDefinition(
@@ -109,14 +115,24 @@ public final class ReplicaCheck implements JobKind {
     if (elapsedMillis < dueMillis) {
       return new JobStep.Wait(Duration.ofMillis(Math.min(stepMillis, dueMillis - elapsedMillis)));
     }
+    RetryQueue retries = new RetryQueue(state.getRetriesList(), stepMillis, nowMillis);
+    int maxTabletCount = Math.min(MAX_TABLETS_PER_STEP, retries.getFreeCapacity());
+    if (maxTabletCount <= 0) {
+      JobStep retryStep = new TabletScanStep(state, retries, List.of(), state.getNextOffset());
+      return context ->
+          new JobStep.Wait(Duration.ofMillis(stepMillis))
+              .execute(context)
+              .thenCompose(_ -> retryStep.execute(context));
+    }
     long endOffset = convertToOffset(elapsedMillis + stepMillis);
     List<Candidate> candidates =
         listCandidates(image, pass.getStartPosition(), state.getNextOffset(), endOffset).stream()
             .collect(
                 Comparators.least(
-                    MAX_TABLETS_PER_STEP, Comparator.comparingLong(Candidate::offset)));
+                    maxTabletCount, Comparator.comparingLong(Candidate::offset)));
     return new TabletScanStep(
         state,
+        retries,
         candidates.stream()
             .map(
                 candidate ->
@@ -125,7 +141,7 @@ public final class ReplicaCheck implements JobKind {
                         .setBucket(candidate.bucket())
                         .build())
             .toList(),
-        candidates.size() < MAX_TABLETS_PER_STEP ? endOffset : candidates.getLast().offset() + 1);
+        candidates.size() < maxTabletCount ? endOffset : candidates.getLast().offset() + 1);
   }
 
   @Override
@@ -144,7 +160,7 @@ public final class ReplicaCheck implements JobKind {
             "%d tablets checked, %d incomplete, %d inconsistent"
                 .formatted(
                     state.getCheckedTabletCount(),
-                    state.getIncompleteTabletCount(),
+                    state.getRetriesCount() + state.getEvictedRetryCount(),
                     state.getInconsistenciesCount()))
         .setState(state.toByteString())
         .build();
@@ -171,7 +187,7 @@ public final class ReplicaCheck implements JobKind {
   }
 
   /** A start time from a clock that was far ahead must not stop the check until then. */
-  private static long getElapsedMillis(long startMillis, long nowMillis) {
+  static long getElapsedMillis(long startMillis, long nowMillis) {
     return Math.abs(nowMillis - startMillis);
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects the digests of one tablet's live voters. Confined to the jobs' loop. */
 final class TabletScan {
   private static final Duration TIMEOUT = Duration.ofHours(1);
+  private static final Duration LIVENESS_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_MESSAGE_LENGTH = 1_000;
 
   private final TabletKey key;
@@ -39,6 +40,13 @@ final class TabletScan {
     this.key = key;
     this.cluster = cluster;
     this.loop = loop;
+  }
+
+  static boolean hasDeadVoter(TabletKey key, ClusterContext cluster) {
+    Partition partition = cluster.metadata().getImage().partitions().get(key.getPartitionId());
+    return partition != null
+        && !partition.layout().getTablet(key.getBucket()).getVoters().stream()
+            .allMatch(voter -> cluster.topology().isAlive(voter.nodeId()));
   }
 
   TabletKey getKey() {
@@ -65,21 +73,30 @@ final class TabletScan {
             .toList();
     return Iterators.transform(
         liveVoters.iterator(),
-        voter ->
-            () ->
-                digests
-                    .fetchFindings(List.of(new PlacedReplica(partition, key.getBucket(), voter)))
-                    .getFirst()
-                    .thenAcceptAsync(findings::add, loop));
+        voter -> () -> scanReplica(digests, new PlacedReplica(partition, key.getBucket(), voter)));
   }
 
-  boolean hasFailedFragment() {
-    return !findings.stream().allMatch(Finding::readable);
+  private CompletableFuture<?> scanReplica(ReplicaDigests digests, PlacedReplica replica) {
+    CompletableFuture<Finding> finding = digests.fetchFindings(List.of(replica)).getFirst();
+    abandonIfNodeIsLost(finding, replica);
+    return finding.thenAcceptAsync(findings::add, loop);
+  }
+
+  /** A frozen node keeps its connections, so its scan would hold a permit until the timeout. */
+  private void abandonIfNodeIsLost(CompletableFuture<Finding> finding, PlacedReplica replica) {
+    long nodeId = replica.replica().nodeId();
+    if (!cluster.topology().isAlive(nodeId)
+        || !cluster.metadata().getImage().nodes().containsKey(nodeId)) {
+      finding.complete(
+          new Finding(replica.tabletId(), nodeId, /* readable= */ false, "the node is not alive"));
+    } else if (!finding.isDone()) {
+      loop.schedule(LIVENESS_POLL_INTERVAL, () -> abandonIfNodeIsLost(finding, replica));
+    }
   }
 
   /** Returns whether every voter gave a digest, or the tablet no longer exists. */
   boolean isComplete() {
-    return findings.size() == voterCount && !hasFailedFragment();
+    return findings.size() == voterCount && findings.stream().allMatch(Finding::readable);
   }
 
   @Nullable Inconsistency findInconsistency() {

@@ -2,6 +2,7 @@ package io.yardmaster.jobs.replicacheck;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.yardmaster.jobs.JobStep;
 import io.yardmaster.jobs.StepContext;
 import io.yardmaster.jobs.proto.ReplicaCheckState;
@@ -19,10 +20,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scans {@code dueTablets} and those that {@code state} lists, and moves the pass to {@code
- * endOffset}.
+ * Scans {@code dueTablets}, the due {@code retries} and the inconsistent tablets, and moves the pass
+ * to {@code endOffset}.
  */
-record TabletScanStep(ReplicaCheckState state, List<TabletKey> dueTablets, long endOffset)
+record TabletScanStep(ReplicaCheckState state, RetryQueue retries, List<TabletKey> dueTablets, long endOffset)
     implements JobStep {
   private static final Logger logger = LoggerFactory.getLogger(TabletScanStep.class);
   private static final int MIN_CONCURRENCY = 4;
@@ -34,7 +35,10 @@ record TabletScanStep(ReplicaCheckState state, List<TabletKey> dueTablets, long 
   @Override
   public CompletableFuture<?> execute(StepContext context) {
     Set<TabletKey> tablets = new LinkedHashSet<>(dueTablets);
-    tablets.addAll(state.getRetriedTabletsList());
+    retries.listDueTablets().stream()
+        .filter(tablet -> !TabletScan.hasDeadVoter(tablet, context.getCluster()))
+        .limit(ReplicaCheck.MAX_TABLETS_PER_STEP)
+        .forEach(tablets::add);
     tablets.addAll(Lists.transform(state.getInconsistenciesList(), Inconsistency::getTablet));
     List<TabletScan> scans =
         tablets.stream()
@@ -50,19 +54,14 @@ record TabletScanStep(ReplicaCheckState state, List<TabletKey> dueTablets, long 
 
   private JobUpdate.Builder finishStep(List<TabletScan> scans, JobUpdate.Builder update) {
     ReplicaCheckState.Builder next =
-        state.toBuilder().setNextOffset(endOffset).clearRetriedTablets();
-    for (TabletScan scan : scans) {
-      boolean isDue = dueTablets.contains(scan.getKey());
-      if (isDue && scan.hasFailedFragment()) {
-        next.addRetriedTablets(scan.getKey());
-      } else if (isDue || state.getRetriedTabletsList().contains(scan.getKey())) {
-        next.setCheckedTabletCount(next.getCheckedTabletCount() + 1);
-        next.setIncompleteTabletCount(
-            next.getIncompleteTabletCount() + (scan.isComplete() ? 0 : 1));
-      }
-    }
+        state.toBuilder()
+            .setNextOffset(endOffset)
+            .setCheckedTabletCount(state.getCheckedTabletCount() + dueTablets.size());
+    retries.recordAttempts(
+        Maps.transformValues(Maps.uniqueIndex(scans, TabletScan::getKey), TabletScan::isComplete),
+        next);
     next.clearInconsistencies().addAllInconsistencies(updateInconsistencies(scans));
-    if (endOffset == ReplicaCheck.RING_SIZE && next.getRetriedTabletsCount() == 0) {
+    if (endOffset == ReplicaCheck.RING_SIZE) {
       update.setState(Job.State.SUCCEEDED);
     }
     return update.setProgress(ReplicaCheck.createProgress(next.build()).toByteString());

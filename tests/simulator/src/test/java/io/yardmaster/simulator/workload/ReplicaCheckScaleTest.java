@@ -60,6 +60,7 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
   private final BitSet scannedReplicaIds = new BitSet();
   private int runningScanCount;
   private int maxRunningScanCount;
+  private boolean areNodesDown;
 
   @Override
   Settings createSettings() {
@@ -87,6 +88,20 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
 
     assertThat(scannedReplicaIds.cardinality()).isEqualTo(3 * TABLET_COUNT);
     assertThat(maxRunningScanCount).isEqualTo(freePermitCount);
+  }
+
+  @Test
+  void skipsNoTabletIfNoNodeAnswersForHalfADay() {
+    startCheck(SCAN_TIME);
+    waitForFirstScan();
+    Duration outage = Duration.ofHours(12);
+    areNodesDown = true;
+    clock.runFor(outage);
+    areNodesDown = false;
+
+    clock.runFor(Settings.DEFAULTS.get(ReplicaCheck.INTERVAL).minus(outage));
+
+    assertThat(scannedReplicaIds.cardinality()).isEqualTo(3 * TABLET_COUNT);
   }
 
   private void runUntilEndOfFirstInterval() {
@@ -141,6 +156,9 @@ class ReplicaCheckScaleTest extends ScriptedFixture {
   }
 
   private CompletableFuture<Reply> scanReplica(Request request, Duration scanTime) {
+    if (areNodesDown) {
+      return CompletableFuture.completedFuture(Reply.newBuilder().setStatus(Status.BUSY).build());
+    }
     maxRunningScanCount = Math.max(maxRunningScanCount, ++runningScanCount);
     int replicaId =
         (int) request.getExecuteFragment().getPlan().getScanReplicas(0).getReplicaIds(0);

@@ -27,9 +27,12 @@ import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
+import io.yardmaster.simulator.node.NodeHost;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +47,8 @@ class ReplicaCheckTest {
   /** Records the check's scans, and lets a test change their replies. */
   abstract static class Fixture extends JobFixture {
     final Multiset<Long> scannedReplicaIds = HashMultiset.create();
+    final Set<Long> readReplicaIds = new HashSet<>();
+    String frozenAddress = "";
     BiFunction<Request, Reply, Reply> replyFilter = (_, reply) -> reply;
     CompletableFuture<Boolean> replyRelease = CompletableFuture.completedFuture(true);
 
@@ -62,10 +67,14 @@ class ReplicaCheckTest {
       StorageClient client =
           (address, trafficClass, request, timeout) -> {
             scannedReplicaIds.add(getReplicaId(request));
+            if (address.equals(frozenAddress)) {
+              return new CompletableFuture<>();
+            }
             return context
                 .storageClient()
                 .call(address, trafficClass, request, timeout)
-                .thenCombine(replyRelease, (reply, _) -> replyFilter.apply(request, reply));
+                .thenCombine(replyRelease, (reply, _) -> replyFilter.apply(request, reply))
+                .thenApply(reply -> recordReply(request, reply));
           };
       Settings settings =
           context.settings().with(ReplicaCheck.INTERVAL, INTERVAL.toSeconds() + "s");
@@ -86,6 +95,13 @@ class ReplicaCheckTest {
           host.getServices().admission(),
           loop,
           List.of(new ReplicaCheck(settings, loop.currentTimeMillis())));
+    }
+
+    private Reply recordReply(Request request, Reply reply) {
+      if (reply.getStatus() == Status.OK) {
+        readReplicaIds.add(getReplicaId(request));
+      }
+      return reply;
     }
 
     /** Has one replica report a digest that no other has. */
@@ -154,17 +170,60 @@ class ReplicaCheckTest {
     }
 
     @Test
-    void repeatsAFailedScanOnce() {
+    void skipsNoTabletIfTheCoordinatorsStartBeforeTheNodes() {
+      scheduler.runFor(INTERVAL.dividedBy(4));
+      cluster.getCoordinators().forEach(host -> host.getProcess().kill());
+      cluster.getNodes().forEach(host -> host.getProcess().kill());
+      scheduler.runFor(INTERVAL.dividedBy(2));
+      cluster.getCoordinators().forEach(this::restartCoordinator);
+      scheduler.runFor(Duration.ofSeconds(10));
+      cluster.getNodes().forEach(NodeHost::startIfDead);
+
+      assertThat(finishFirstPass()).isEqualTo("64 tablets checked, 0 incomplete, 0 inconsistent");
+      assertThat(readReplicaIds).hasSize(REPLICA_COUNT);
+    }
+
+    @Test
+    void readsTheReplicasOfANodeThatWasDeadAtTheEndOfThePreviousPass() {
+      NodeHost node = listVoterHosts().getFirst();
+      waitUntil(
+          () -> listJobs().stream().anyMatch(job -> JobCodec.decodeProgress(job).getPercent() > 85));
+      node.getProcess().kill();
+      assertThat(finishFirstPass()).doesNotContain(" 0 incomplete");
+
+      node.startIfDead();
+      scheduler.runFor(INTERVAL.dividedBy(4));
+
+      assertThat(readReplicaIds).hasSize(REPLICA_COUNT);
+    }
+
+    @Test
+    void repeatsAFailedScanWithGrowingDelays() {
       long brokenReplicaId = getTablet().replicas().getFirst().id();
       replyFilter =
           (request, reply) ->
               getReplicaId(request) == brokenReplicaId
-                      || scannedReplicaIds.count(getReplicaId(request)) == 1
+                      || scannedReplicaIds.count(getReplicaId(request)) <= 2
                   ? Reply.newBuilder().setStatus(Status.BUSY).build()
                   : reply;
 
-      assertThat(finishFirstPass()).isEqualTo("64 tablets checked, 1 incomplete, 0 inconsistent");
-      assertThat(scannedReplicaIds).hasSize(2 * REPLICA_COUNT);
+      finishFirstPass();
+      scheduler.runFor(Duration.ofSeconds(5));
+
+      assertThat(readReplicaIds).hasSize(REPLICA_COUNT - 1);
+      assertThat(scannedReplicaIds.count(brokenReplicaId)).isBetween(3, 12);
+    }
+
+    @Test
+    void abandonsTheScansOfAFrozenNode() {
+      NodeHost node = listVoterHosts().getFirst();
+      scheduler.runFor(INTERVAL.dividedBy(4));
+      // The node's kernel still acknowledges packets, so its calls do not fail.
+      frozenAddress = node.getAddress();
+      scheduler.runFor(INTERVAL.dividedBy(8));
+      node.getProcess().kill();
+
+      finishFirstPass();
     }
 
     @Test
@@ -259,13 +318,30 @@ class ReplicaCheckTest {
     void movesIntoTheJournalWhenTheLevelIsRaised() {
       scheduler.runFor(SETTLE_TIME);
 
+      raiseFeatureLevel();
+
+      waitUntil(() -> listJobs().stream().anyMatch(job -> job.getState() == Job.State.SUCCEEDED));
+    }
+
+    @Test
+    void keepsItsAlertWhenTheLevelIsRaised() {
+      divergeReplica();
+      waitUntil(this::hasAlert);
+      scheduler.runFor(Duration.ofSeconds(5));
+
+      raiseFeatureLevel();
+      scheduler.runFor(Duration.ofSeconds(5));
+
+      assertThat(listJobs()).hasSize(1);
+      assertThat(hasAlert()).isTrue();
+    }
+
+    private void raiseFeatureLevel() {
       getResult(
           getServices()
               .context()
               .master()
               .executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(4).build()));
-
-      waitUntil(() -> listJobs().stream().anyMatch(job -> job.getState() == Job.State.SUCCEEDED));
     }
   }
 }
