@@ -17,6 +17,8 @@
 - **Cause.** The argument above holds for guesses, but a repeated password is no guess: its answer is known.
 - **Fix.** `OutdatedPasswords` keeps a keyed hash of each rejected plain password with the account's state, and a repetition takes no token and no slow hash. A MySQL
   scramble differs each time, so it is compared with the verifier of the account's previous password instead.
+- **Second fix.** An account with only a salted hash gets its verifiers at its first login, and they were not recorded, so its previous password still counted
+  (`AuthenticatorTest.recognizesPreviousPasswordOfAnAccountWithoutStoredVerifiers`).
 - **Remains.** That verifier is in memory. After a restart, or two changes, an outdated MySQL client counts as guessing again. Storing it would need a journaled field.
 - **Tests.** `acceptsCorrectPasswordBesideClientThatRepeatsOneWrongPassword` and `acceptsNewPasswordBesideMysqlClientThatHasThePreviousOne` failed before. Two older tests of the
   throttle repeated one password, and now send a different one each time.

@@ -246,10 +246,11 @@ public final class Authenticator {
       if (!codec.matchesSaltedHash(credentials, password)) {
         return false;
       }
-      verifierCache.put(
-          credentials,
+      Map<ScrambleScheme, byte[]> computed =
           Maps.toMap(
-              EnumSet.allOf(ScrambleScheme.class), scheme -> scheme.computeVerifier(password)));
+              EnumSet.allOf(ScrambleScheme.class), scheme -> scheme.computeVerifier(password));
+      verifierCache.put(credentials, computed);
+      outdatedPasswords.recordVerifiers(identity.user(), credentials, computed);
       return true;
     }
 

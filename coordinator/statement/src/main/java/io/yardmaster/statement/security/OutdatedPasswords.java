@@ -63,6 +63,9 @@ final class OutdatedPasswords {
     if (known == null || !known.credentials().equals(credentials)) {
       verifiersByUser.put(
           user, new Verifiers(credentials, verifiers, known == null ? Map.of() : known.current()));
+    } else if (known.current().isEmpty() && !verifiers.isEmpty()) {
+      // An account with only a salted hash gets its verifiers at its first login.
+      verifiersByUser.put(user, new Verifiers(credentials, verifiers, known.previous()));
     }
   }
 

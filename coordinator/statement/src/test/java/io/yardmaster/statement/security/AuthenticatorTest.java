@@ -86,6 +86,23 @@ class AuthenticatorTest {
   }
 
   @Test
+  void recognizesPreviousPasswordOfAnAccountWithoutStoredVerifiers() {
+    storeUser("%", codec);
+    storeAccount(
+        getLoader().toBuilder()
+            .clearCredentials()
+            .putAllCredentials(codec.encodePassword("hashed", EnumSet.noneOf(ScrambleScheme.class)))
+            .build());
+    assertThat(canLogIn("loader", "hashed", REMOTE)).isTrue();
+    changePassword("rotated");
+    for (int attempt = 0; attempt < 2 * LoginThrottle.USER_BURST; attempt++) {
+      assertThat(canLogInWithScramble("hashed", attempt)).isFalse();
+    }
+
+    assertThat(canLogInWithScramble("rotated", 0)).isTrue();
+  }
+
+  @Test
   void throttlesFailuresOfOneAddressUntilTimePasses() {
     storeUser("%", codec);
     for (int attempt = 0; attempt < LoginThrottle.USER_BURST; attempt++) {
