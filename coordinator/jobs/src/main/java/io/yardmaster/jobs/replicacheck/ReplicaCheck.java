@@ -128,8 +128,7 @@ public final class ReplicaCheck implements JobKind {
     List<Candidate> candidates =
         listCandidates(image, pass.getStartPosition(), state.getNextOffset(), endOffset).stream()
             .collect(
-                Comparators.least(
-                    maxTabletCount, Comparator.comparingLong(Candidate::offset)));
+                Comparators.least(maxTabletCount, Comparator.comparingLong(Candidate::offset)));
     return new TabletScanStep(
         state,
         retries,

@@ -20,10 +20,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scans {@code dueTablets}, the due {@code retries} and the inconsistent tablets, and moves the pass
- * to {@code endOffset}.
+ * Scans {@code dueTablets}, the due {@code retries} and the inconsistent tablets, and moves the
+ * pass to {@code endOffset}.
  */
-record TabletScanStep(ReplicaCheckState state, RetryQueue retries, List<TabletKey> dueTablets, long endOffset)
+record TabletScanStep(
+    ReplicaCheckState state, RetryQueue retries, List<TabletKey> dueTablets, long endOffset)
     implements JobStep {
   private static final Logger logger = LoggerFactory.getLogger(TabletScanStep.class);
   private static final int MIN_CONCURRENCY = 4;

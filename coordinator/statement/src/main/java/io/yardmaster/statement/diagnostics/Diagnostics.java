@@ -86,7 +86,10 @@ public record Diagnostics(Incidents incidents, TrafficCounters traffic) {
             .setDetails(
                 context.getTrace().readsHiddenRelation()
                     ? "Not recorded: the user lacks SELECT_PRIV on a table that a view reads"
-                    : String.join("\n", result.describeExecution()));
+                    : String.join(
+                        "\n",
+                        StatementRedactor.redactOperators(
+                            result.describeExecution(), context.getText().sql())));
     if (failure != null) {
       profile.setErrorCode(failure.getCode().name()).setErrorMessage(failure.getMessage());
     }

@@ -5,9 +5,11 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlLexer;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -21,6 +23,9 @@ public final class StatementRedactor {
 
   /** Masking a shorter secret in an error would garble the message. */
   private static final int MIN_QUOTED_SECRET_LENGTH = 4;
+
+  /** An error may truncate a value, so a secret is recognized by its start. */
+  private static final int SECRET_PREFIX_LENGTH = 16;
 
   private static final String MASK = "'***'";
   private static final ImmutableSet<String> ACCOUNT_PREFIXES =
@@ -42,7 +47,8 @@ public final class StatementRedactor {
       Pattern.compile(
           "(?i)"
               + SECRET_WORD
-              + "[\\w.-]{0,64}+[\\\\\"' ]{0,8}+[=:]|[?&]sig=|://[^\\s/:@]{0,256}+:[^\\s@]{1,256}+@");
+              + "[\\w.-]{0,64}+[\\\\\"' ]{0,8}+[=:]|[?&]sig=|://[^\\s/:@]{0,256}+:[^\\s@]{1,256}+@"
+              + "|\\bIDENTIFIED\\s{1,8}+(?:BY|WITH)\\b");
 
   /** Every later string may be a key. */
   private static final Pattern ENCRYPTION_WORD =
@@ -58,17 +64,31 @@ public final class StatementRedactor {
               ENCRYPTION_WORD.pattern()));
   private static final Pattern ERROR_EXCERPT = Pattern.compile("(?s) near '.*'(?= at line )");
 
+  /** An operator's description does not escape the quotes within its strings. */
+  private static final Pattern OPERATOR_STRINGS = Pattern.compile("(?s)'.*'");
+
+  private static final Pattern NUMBER = Pattern.compile("\\d{" + MIN_QUOTED_SECRET_LENGTH + ",}+");
+
   private final StringBuilder text = new StringBuilder();
-  private final List<String> secrets = new ArrayList<>();
+  private final Set<String> secrets = new LinkedHashSet<>();
   private State state = State.PLAIN;
   private boolean isAccountStatement;
   private boolean masksAllStrings;
+  private boolean hasSecretParameter;
+
+  /** The open parentheses of an expression that is assigned to a secret's name. */
+  private int secretExpressionDepth;
+
   private String previous = "";
 
   private enum State {
     PLAIN,
     /** After an identifier that names a secret. Only a string that is assigned to it is masked. */
     AFTER_IDENTIFIER,
+    /** After the assignment to such an identifier. */
+    BEFORE_EXPRESSION,
+    /** After the first word of that expression, such as a function's name or a character set. */
+    AFTER_WORD,
     BEFORE_STRING,
     /** After the quoted name of a secret property, whose value may lack its quotes. */
     BEFORE_VALUE,
@@ -107,14 +127,64 @@ public final class StatementRedactor {
     if (error.getCode() == ErrorCode.SYNTAX_ERROR) {
       message = ERROR_EXCERPT.matcher(message).replaceFirst("");
     }
-    for (String secret : new StatementRedactor(sql, Integer.MAX_VALUE).secrets) {
-      if (secret.length() >= MIN_QUOTED_SECRET_LENGTH) {
-        message = message.replace(secret, "***");
-      }
-    }
+    message = new StatementRedactor(sql, Integer.MAX_VALUE).maskSecrets(message);
     return message.equals(error.getMessage())
         ? error
         : new YardmasterException(error.getCode(), message);
+  }
+
+  /**
+   * Masks every string in the {@code operators} of a plan if {@code sql} has a secret, because the
+   * planner folds literals and parameters into other strings.
+   */
+  public static List<String> redactOperators(List<String> operators, String sql) {
+    if (!SENSITIVE_SYNTAX.matcher(sql).find()) {
+      return operators;
+    }
+    StatementRedactor redactor = new StatementRedactor(sql, Integer.MAX_VALUE);
+    return redactor.secrets.isEmpty() && !redactor.hasSecretParameter
+        ? operators
+        : operators.stream()
+            .map(line -> redactor.maskNumbers(OPERATOR_STRINGS.matcher(line).replaceFirst(MASK)))
+            .toList();
+  }
+
+  /** A secret that is compared with a numeric column loses its quotes. */
+  private String maskNumbers(String operator) {
+    return NUMBER
+        .matcher(operator)
+        .replaceAll(number -> secrets.contains(number.group()) ? "***" : number.group());
+  }
+
+  private String maskSecrets(String message) {
+    for (String secret : secrets) {
+      if (secret.length() >= MIN_QUOTED_SECRET_LENGTH) {
+        message = maskOccurrences(message, secret);
+      }
+    }
+    return message;
+  }
+
+  private static String maskOccurrences(String message, String secret) {
+    String prefix = secret.substring(0, Math.min(secret.length(), SECRET_PREFIX_LENGTH));
+    StringBuilder masked = new StringBuilder();
+    int end = 0;
+    for (int start = message.indexOf(prefix); start >= 0; start = message.indexOf(prefix, end)) {
+      masked.append(message, end, start).append("***");
+      end = start + prefix.length();
+      while (end < Math.min(message.length(), start + secret.length())
+          && message.charAt(end) == secret.charAt(end - start)) {
+        end++;
+      }
+    }
+    return end == 0 ? message : masked.append(message, end, message.length()).toString();
+  }
+
+  private void addSecret(Token token) {
+    if (token.getType() == SqlLexer.STRING_LITERAL) {
+      secrets.add(Syntax.decodeString(token));
+    }
+    secrets.add(QUOTES.trimFrom(token.getText()));
   }
 
   private void appendToken(Token token, boolean followsSpace) {
@@ -124,16 +194,19 @@ public final class StatementRedactor {
             || token.getType() == SqlLexer.UNTERMINATED_STRING
             || token.getType() == SqlLexer.UNTERMINATED_COMMENT
             || (token.getType() == SqlLexer.IDENTIFIER && QUOTES.matches(spelling.charAt(0)));
+    boolean isSecretPosition =
+        secretExpressionDepth > 0 || (state != State.PLAIN && state != State.AFTER_IDENTIFIER);
+    hasSecretParameter |= spelling.equals("?") && (isSecretPosition || masksAllStrings);
+    trackParentheses(spelling);
     boolean isValue = isString || !VALUE_ENDS.contains(spelling);
     if (state == State.IN_VALUE && isValue && (isString || !followsSpace)) {
-      secrets.add(QUOTES.trimFrom(spelling));
+      addSecret(token);
       return;
     }
     text.append(followsSpace ? " " : "");
     boolean isSecret =
         isString
-            ? state == State.BEFORE_STRING
-                || state == State.BEFORE_VALUE
+            ? isSecretPosition
                 || (masksAllStrings && !NAME_PREFIXES.contains(previous))
                 || EMBEDDED_SECRET.matcher(spelling).find()
             : state == State.BEFORE_VALUE
@@ -142,7 +215,7 @@ public final class StatementRedactor {
                 && !ASSIGNMENTS.contains(spelling);
     if (isSecret) {
       text.append(MASK);
-      secrets.add(QUOTES.trimFrom(spelling));
+      addSecret(token);
       state = State.IN_VALUE;
     } else {
       text.append(spelling);
@@ -157,10 +230,29 @@ public final class StatementRedactor {
     boolean isAssignment = ASSIGNMENTS.contains(spelling);
     return switch (state) {
       case AFTER_IDENTIFIER ->
-          isAssignment || spelling.equals("(") ? State.BEFORE_STRING : State.PLAIN;
+          isAssignment
+              ? State.BEFORE_EXPRESSION
+              : spelling.equals("(") ? State.BEFORE_STRING : State.PLAIN;
+      case BEFORE_EXPRESSION ->
+          isAssignment
+              ? state
+              : Character.isJavaIdentifierStart(spelling.charAt(0))
+                  ? State.AFTER_WORD
+                  : State.PLAIN;
       case BEFORE_STRING, BEFORE_VALUE -> isAssignment ? state : State.PLAIN;
-      case PLAIN, IN_VALUE -> State.PLAIN;
+      case PLAIN, AFTER_WORD, IN_VALUE -> State.PLAIN;
     };
+  }
+
+  private void trackParentheses(String spelling) {
+    if (spelling.equals("(")
+        && (secretExpressionDepth > 0
+            || state == State.BEFORE_EXPRESSION
+            || state == State.AFTER_WORD)) {
+      secretExpressionDepth++;
+    } else if (spelling.equals(")") && secretExpressionDepth > 0) {
+      secretExpressionDepth--;
+    }
   }
 
   private void trackClause(String word, int tokenIndex) {

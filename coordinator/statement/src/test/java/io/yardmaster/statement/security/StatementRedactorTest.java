@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,9 @@ class StatementRedactorTest {
         "CREATE ROUTINE LOAD l ON t FROM KAFKA ('property.sasl.password' = 'wJal/rXU')",
         "SET s3_session_token = 'wJal/rXU'",
         "SELECT * FROM f(api_key => 'wJal/rXU')",
+        "UPDATE t SET password = _utf8mb4'wJal/rXU' WHERE city = 'a'",
+        "UPDATE t SET password = md5(concat(lower(salt), 'wJal/rXU')), city = 'a'",
+        "SELECT * FROM t WHERE token = BINARY 'wJal/rXU' AND token = other AND city = 'a'",
         "CREATE ENCRYPTKEY k AS 'wJal/rXU'",
         "SELECT aes_encrypt(card, 'wJal/rXU')",
         "DELETE FROM tokens WHERE kind IN ('token', 'a') AND city = 'a'"
@@ -59,6 +63,7 @@ class StatementRedactorTest {
         "SELECT * FROM S3(\"s3.secret_key\" = \"wJal/rXU)",
         "SELECT * FROM S3(“s3.secret_key” = “wJal/rXU”)",
         "SELECT * FROM S3(`s3.secret_key` = 'wJal/rXU')",
+        "PREPARE s FROM 'CREATE USER u IDENTIFIED BY \"wJal/rXU\"'",
         "SELECT * FROM S3('uri' = 's3://id:wJal/rXU@bucket/a')",
         "CREATE CATALOG c PROPERTIES ('jdbc_url' = 'jdbc:mysql://h/d?user=a&password=wJal/rXU')"
       })
@@ -78,6 +83,31 @@ class StatementRedactorTest {
 
     assertThat(StatementRedactor.redactError(new YardmasterException(code, message), sql))
         .hasMessage(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'wJal''rXU' | 'wJal'rXU' | '***'",
+        "N'wJal/rXU' | 'wJal/rXU' | '***'",
+        "'wJalrXUtnFEMI/K7MDENG/bPxRfiCY' | 'wJalrXUtnFEMI/K7MDENG...' | '***...'"
+      })
+  void masksUnescapedOrTruncatedKeyInError(String literal, String quoted, String expected) {
+    YardmasterException error = new YardmasterException(ErrorCode.INVALID_DATA, "Value " + quoted);
+
+    assertThat(StatementRedactor.redactError(error, "UPDATE t SET token = " + literal))
+        .hasMessage("Value " + expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"token = ?, '***'", "token = md5(?), '***'", "city = ? AND token IS NULL, 'wJal'"})
+  void masksParameterInOperators(String condition, String expectedValue) {
+    assertThat(
+            StatementRedactor.redactOperators(
+                List.of("equal(c, 'wJal')"), "SELECT * FROM t WHERE " + condition))
+        .containsExactly("equal(c, '%s')".formatted(expectedValue));
   }
 
   @ParameterizedTest

@@ -58,6 +58,26 @@ class AuditLogTest {
   }
 
   @Test
+  void masksSecretInOperatorsOfProfile() throws SQLException {
+    try (Connection connection = database.openConnection(0)) {
+      executeSql(connection, "CREATE TABLE logins (k INT, token STRING, api_key BIGINT)");
+      executeSql(connection, "INSERT INTO logins VALUES (1, 'a', 1)");
+      executeSql(connection, "SET enable_profile = true, enable_result_cache = false");
+      executeSql(connection, "SELECT k FROM logins WHERE token = 'wJal''rXU'");
+      executeSql(connection, "SELECT k FROM logins WHERE token = concat('wJ', 'al')");
+      executeSql(connection, "SELECT k FROM logins WHERE api_key = '918273645546'");
+      executeSql(connection, "SELECT k FROM logins WHERE token < 'Oslo'");
+      executeSql(connection, "SET enable_profile = false");
+
+      assertThat(executeSql(connection, "SHOW QUERY PROFILE '/' WHERE Db = database()"))
+          .hasSize(4)
+          .allSatisfy(row -> assertThat(row).contains("predicates="))
+          .noneMatch(row -> row.matches("(?s).*(wJal|rXU|918273645546).*"))
+          .anyMatch(row -> row.contains("less(token, 'Oslo')"));
+    }
+  }
+
+  @Test
   void recordsDeniedLoad() {
     CoordinatorClient root = TestCluster.getShared().getClient(0);
     root.executeSql("CREATE USER " + database.name());

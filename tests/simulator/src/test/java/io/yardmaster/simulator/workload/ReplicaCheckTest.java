@@ -187,7 +187,8 @@ class ReplicaCheckTest {
     void readsTheReplicasOfANodeThatWasDeadAtTheEndOfThePreviousPass() {
       NodeHost node = listVoterHosts().getFirst();
       waitUntil(
-          () -> listJobs().stream().anyMatch(job -> JobCodec.decodeProgress(job).getPercent() > 85));
+          () ->
+              listJobs().stream().anyMatch(job -> JobCodec.decodeProgress(job).getPercent() > 85));
       node.getProcess().kill();
       assertThat(finishFirstPass()).doesNotContain(" 0 incomplete");
 
