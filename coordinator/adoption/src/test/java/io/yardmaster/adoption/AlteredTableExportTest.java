@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class AlteredTableExportTest {
   private static final String ADD_COLUMN =
       "ALTER TABLE freight.daily ADD COLUMN loaded DATETIME(6) DEFAULT CURRENT_TIMESTAMP";
+  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 4";
 
   @Test
   void keepsTemporaryPartitionAndTimeOfAddedColumn() throws IOException {
@@ -58,6 +59,49 @@ class AlteredTableExportTest {
           "ALTER TABLE freight.daily REPLACE PARTITION (old) WITH TEMPORARY PARTITION (fix)");
       assertThat(executeSql(fixture, "SELECT day FROM freight.daily"))
           .containsExactly(Map.of("day", "2"));
+    }
+  }
+
+  @Test
+  void needsLevelFourAndKeepsRecycledTemporaryPartitionAndRangeOfSums() throws IOException {
+    try (CutOverFixture fixture =
+        new CutOverFixture(
+            TestCluster.builder()
+                .putCoordinatorSetting("bootstrap_feature_level", "3")
+                .setCoordinatorCount(1)
+                .setNodeCount(3))) {
+      fixture.adoptTier();
+      List.of(
+              "ALTER SYSTEM FINALIZE CUTOVER",
+              RAISE_LEVEL,
+              "CREATE TABLE freight.totals (id INT, total BIGINT SUM, price DECIMAL(38, 2) SUM) AGGREGATE KEY(id) PARTITION BY RANGE(id) (PARTITION large VALUES LESS THAN (2), PARTITION small VALUES LESS THAN (3)) DISTRIBUTED BY HASH(id) BUCKETS 1",
+              "INSERT INTO freight.totals VALUES (1, %d, 1), (2, 5, 1)".formatted(Long.MAX_VALUE),
+              "ALTER TABLE freight.totals ADD TEMPORARY PARTITION fix VALUES [(2), (3))",
+              "INSERT INTO freight.totals TEMPORARY PARTITION (fix) VALUES (2, 7, 1)",
+              "ALTER TABLE freight.totals DROP TEMPORARY PARTITION fix")
+          .forEach(sql -> executeSql(fixture, sql));
+      Path manifestFile = fixture.resolveFile("backup.jsonl");
+      fixture.runCommand("export --output " + manifestFile).requireSuccess();
+      fixture.testCluster.replaceCoordinators();
+      fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+
+      for (String command : List.of("adopt preload", "adopt run")) {
+        CutOverFixture.assertRefused(
+            fixture.runCommand(command + " --manifest " + manifestFile), "needs feature level 4");
+      }
+      executeSql(fixture, RAISE_LEVEL);
+      fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
+
+      // A manifest has no bounds of the stored sums.
+      assertThatThrownBy(() -> executeSql(fixture, "INSERT INTO freight.totals VALUES (1, 1, 1)"))
+          .hasMessageContaining("SUM column total");
+      executeSql(fixture, "INSERT INTO freight.totals VALUES (1, -1, 1), (2, 1, 1)");
+      executeSql(fixture, "RECOVER PARTITION fix FROM freight.totals");
+      assertThat(executeSql(fixture, "SELECT total FROM freight.totals ORDER BY id"))
+          .extracting(row -> row.get("total"))
+          .containsExactly(String.valueOf(Long.MAX_VALUE - 1), "6");
+      assertThat(executeSql(fixture, "SELECT total FROM freight.totals TEMPORARY PARTITION (fix)"))
+          .containsExactly(Map.of("total", "7"));
     }
   }
 

@@ -44,12 +44,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,6 +71,11 @@ final class FakeMaster implements MasterClient, MetadataView {
 
   /** Commits into this partition are aborted, although the image still has it. */
   long droppedPartitionId;
+
+  /** The labels whose table name has changed since their loads resolved it. */
+  final Set<String> labelsWithChangedName = new HashSet<>();
+
+  final List<Commit> refusedCommits = new ArrayList<>();
 
   private final VirtualLoop loop;
   private final List<FakeNode> nodes;
@@ -195,12 +202,20 @@ final class FakeMaster implements MasterClient, MetadataView {
     boolean isDropped =
         commit.getPartitionsList().stream()
             .anyMatch(write -> write.getPartitionId() == droppedPartitionId);
-    boolean isAccepted = !isDropped && takenLabels.isEmpty();
+    commit.getLabelsList().stream()
+        .map(LoadLabel::getLabel)
+        .filter(label -> takenLabels.isEmpty() && labelsWithChangedName.contains(label))
+        .forEach(status::addRefusedLabels);
+    boolean isAccepted = !isDropped && takenLabels.isEmpty() && status.getRefusedLabelsCount() == 0;
     nodes.forEach(node -> node.finishTransaction(commit.getTxnId(), isAccepted));
     if (!isAccepted) {
-      status
-          .setState(TransactionState.ABORTED)
-          .setAbortCause(isDropped ? AbortCause.TARGET_DROPPED : AbortCause.LABEL_TAKEN);
+      refusedCommits.add(commit);
+      status.setState(TransactionState.ABORTED);
+      if (status.getRefusedLabelsCount() > 0) {
+        status.setAbortCause(AbortCause.TABLE_NAME_CHANGED);
+      } else {
+        status.setAbortCause(isDropped ? AbortCause.TARGET_DROPPED : AbortCause.LABEL_TAKEN);
+      }
       return Outcome.newBuilder().setTransaction(status).addAllTakenLabels(takenLabels).build();
     }
     acceptedCommits.add(commit);

@@ -232,6 +232,29 @@ class LoadServiceTest {
   }
 
   @Test
+  void writesGroupAgainWithoutRowsOfLabelWhoseTableNameChanged() {
+    master.labelsWithChangedName.add("renamed");
+
+    cluster.submitLoad(0, table, "ahead", 1, 0);
+    CompletableFuture<LoadResult> first = cluster.submitLoad(0, table, "first", 2, 0);
+    CompletableFuture<LoadResult> renamed = cluster.submitLoad(0, table, "renamed", 3, 0);
+    CompletableFuture<LoadResult> last = cluster.submitLoad(0, table, "last", 4, 0);
+    loop.advanceMillis(200);
+
+    assertThat(getErrorCode(renamed)).isEqualTo(ErrorCode.TRANSACTION_ABORTED);
+    assertThat(List.of(first, last))
+        .extracting(result -> result.resultNow().state())
+        .containsOnly(TransactionState.VISIBLE);
+    assertThat(master.refusedCommits).extracting(Commit::getLabelsCount).containsExactly(3);
+    Commit retry = master.acceptedCommits.getLast();
+    assertThat(retry.getTxnId()).isNotEqualTo(master.refusedCommits.getFirst().getTxnId());
+    assertThat(retry.getLabelsList())
+        .extracting(label -> label.getLabel())
+        .containsExactly("first", "last");
+    assertThat(retry.getPartitions(0).getRowCount()).isEqualTo(2);
+  }
+
+  @Test
   void waitingLoadFailsAtItsOwnTimeoutAndIsNeverWritten() {
     cluster.nodes.forEach(node -> node.replyDelayMillis = 3_000);
     cluster.submitLoad(0, table, "slow", 1, 0);
