@@ -18,3 +18,15 @@ Loads from before the old table got its name do not count, so two tables can alt
 - **At level 3** the master compares update times, which misses a load during the copy if none follows it. Adopted rows have no time, so their swap is refused.
 - **Cost.** A program that loads the staging table first and the live table afterwards, on purpose, now needs the property.
 - **Test.** `DiscardedLoadTest`, `replacement.test`.
+
+## Two writes that the check missed
+
+Another independent tester (a model) found both before the release. With one load beside each `CREATE TABLE AS SELECT`, 11 of 40 swaps were accepted and lost it.
+
+| Write | Cause | Fix | Test |
+|---|---|---|---|
+| A load while `CREATE TABLE AS SELECT` created the copy's replicas | The query read the statement's snapshot, but its load named the later image that had the new table. | The load names the statement's snapshot. | `ConcurrentStatementTest` |
+| `REPLACE PARTITION`, the end of an `INSERT OVERWRITE`, or `RECOVER PARTITION` after the copy | The partition's last load had become visible before the copy, although no query could read it yet. | Installing or recovering a partition sets its last load index. | `replacement.test` |
+
+- **Remains.** A copy that stored no row counts as no copy. A copy through a third table, or one that is overwritten from itself, counts from its last stage.
+  `TRUNCATE` and `DROP PARTITION` after the copy are not detected; the swap returns those rows.

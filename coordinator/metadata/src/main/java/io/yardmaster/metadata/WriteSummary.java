@@ -11,7 +11,8 @@ import java.util.List;
  * @param lastDeletionIndex the journal index at which the last deletion of a key became visible
  * @param retainedPredicates oldest first
  * @param firstLoadIndex the earliest journal index at which one of its loads began; 0 if unknown
- * @param lastLoadIndex the journal index at which its last load became visible; 0 if unknown
+ * @param lastLoadIndex the journal index at which its last load became visible, or at which it was
+ *     installed or recovered; 0 if unknown
  */
 public record WriteSummary(
     double sumBound,

@@ -12,6 +12,7 @@ import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.VersionCounters;
+import io.yardmaster.metadata.WriteSummary;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionSizes;
@@ -112,6 +113,19 @@ record PartitionReplay(MetadataDelta delta) {
         delta.catalog.withTable(
             table.withPartitions(
                 table.partitions().plus(new PartitionIndex.Entry(partition.id(), definition))));
+  }
+
+  /** Links a regular partition whose rows no query could read so far, which counts as a load. */
+  void exposePartition(Partition partition, String name) {
+    linkPartition(recordVisibleLoad(partition), name);
+  }
+
+  /** Returns {@code partition} with this record as its {@link WriteSummary#lastLoadIndex}. */
+  Partition recordVisibleLoad(Partition partition) {
+    WriteSummary writes = partition.writes();
+    return delta.toImage().supports(Feature.LOAD_INDEXES)
+        ? partition.withWrites(writes.withLoadIndexes(writes.firstLoadIndex(), delta.journalIndex))
+        : partition;
   }
 
   void unlinkPartition(Partition partition) {

@@ -246,7 +246,7 @@ record RecycleReplay(MetadataDelta delta) {
         .map(entry -> delta.getPartition(entry.id()))
         .filter(delta.toImage().createUnusedPartitionFilter())
         .ifPresent(replacement -> dropPartition(replacement, /* force= */ false));
-    new PartitionReplay(delta).linkPartition(partition, name);
+    new PartitionReplay(delta).exposePartition(partition, name);
   }
 
   /** Returns whether {@code command} names the object, its table or its database. */

@@ -37,6 +37,7 @@ record ReplacementReplay(MetadataDelta delta) {
       Partition partition = delta.partitions.get(partitionId);
       if (partition != null
           && partition.definition().hasStaging()
+          && !delta.catalog.recycleBin().containsKey(partitionId)
           && delta.catalog.findTable(partition.tableId()).isPresent()) {
         if (!command.getForce()) {
           requireNoPrecommit("drop a partition of", partition);
@@ -80,7 +81,7 @@ record ReplacementReplay(MetadataDelta delta) {
         partition.definition().getName());
     PartitionReplay partitions = new PartitionReplay(delta);
     partitions.unlinkPartition(partition);
-    partitions.linkPartition(
+    partitions.exposePartition(
         partition.withDefinition(partition.definition().toBuilder().clearStaging().build()),
         addition.getNewName());
   }

@@ -155,14 +155,8 @@ record TransactionReplay(MetadataDelta delta) {
         if (delta.toImage().supports(Feature.PARTITION_STATISTICS)) {
           load = load.withUpdateTime(delta.timeMillis);
         }
-        Partition visible = partition.withNextVersionVisible(write, load);
-        if (delta.toImage().supports(Feature.LOAD_INDEXES)) {
-          visible =
-              visible.withWrites(
-                  visible
-                      .writes()
-                      .withLoadIndexes(visible.writes().firstLoadIndex(), delta.journalIndex));
-        }
+        Partition visible =
+            new PartitionReplay(delta).recordVisibleLoad(partition.withNextVersionVisible(write, load));
         delta.putPartition(visible);
         if (PrecommitRedoLogs.isRedoLog(partition)) {
           continue; // No query reads it.

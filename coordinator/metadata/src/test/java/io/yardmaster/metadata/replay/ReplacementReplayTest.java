@@ -3,8 +3,10 @@ package io.yardmaster.metadata.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
@@ -81,12 +83,28 @@ class ReplacementReplayTest extends ReplayTestBase {
   void keepsAnInstalledPartitionWhenItsDropArrivesLate() {
     replacePartition();
 
-    execute(
-        Command.newBuilder()
-            .setDropTemporaryPartitions(
-                Command.DropTemporaryPartitions.newBuilder().addPartitionIds(temporaryId)));
+    dropTemporaryPartition(temporaryId, /* force= */ false);
 
     assertThat(getPartition("p10").id()).isEqualTo(temporaryId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresALateDropOfARecycledPartitionWhoseNameIsReused(boolean force) {
+    long recycledId = temporaryId;
+    commit(newCommit(image.getPartition(recycledId), "fix", 1, 2));
+    dropTemporaryPartition(recycledId, /* force= */ false);
+    addTemporaryPartition();
+    Catalog expected = image.catalog();
+
+    dropTemporaryPartition(recycledId, force);
+
+    assertThat(image.catalog().getTable(tableId).partitions().streamTemporaryEntries())
+        .extracting(PartitionIndex.Entry::id)
+        .containsExactly(temporaryId);
+    assertThat(image.catalog().recycleBin())
+        .containsKey(recycledId)
+        .isEqualTo(expected.recycleBin());
   }
 
   @Test
@@ -101,6 +119,15 @@ class ReplacementReplayTest extends ReplayTestBase {
             .setDropTable(Command.DropTable.newBuilder().setTableId(tableId).setForce(true)));
 
     assertThat(image.partitions()).isEmpty();
+  }
+
+  private void dropTemporaryPartition(long partitionId, boolean force) {
+    execute(
+        Command.newBuilder()
+            .setDropTemporaryPartitions(
+                Command.DropTemporaryPartitions.newBuilder()
+                    .addPartitionIds(partitionId)
+                    .setForce(force)));
   }
 
   private Commit.Builder newPrecommit(boolean journalsRows) {

@@ -18,7 +18,6 @@ import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Abort;
@@ -173,11 +172,9 @@ public final class InsertStatements {
     long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
     long tableId = createLoadedTable(name, command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
-      MetadataImage image = context.getCluster().metadata().getImage();
-      LoadRequest request =
-          SqlLoads.createRequest(image.catalog().getTable(tableId), context)
-              .setSourceImage(image)
-              .build();
+      // The load begins at the statement's snapshot, which the query reads and which lacks the table.
+      Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
+      LoadRequest request = SqlLoads.createRequest(table, context).build();
       return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));
     } catch (RuntimeException e) {
       dropCreatedTable(name, tableId, YardmasterException.from(e));

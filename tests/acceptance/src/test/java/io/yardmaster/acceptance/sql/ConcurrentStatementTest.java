@@ -118,6 +118,36 @@ class ConcurrentStatementTest {
         .allSatisfy(client -> assertThat(client).succeedsWithin(Duration.ofMinutes(1)));
   }
 
+  /** The many buckets extend the time between the statement's snapshot and its load. */
+  @Test
+  void swapLosesNoLoadDuringCreateTableAsSelect() throws Exception {
+    try (Connection loader = database.openConnection(0);
+        Connection copier = database.openConnection(1)) {
+      for (int round = 0; round < 5; round++) {
+        String table = "scans" + round;
+        executeSql(
+            loader, "CREATE TABLE %s DISTRIBUTED BY HASH(id) BUCKETS 1 AS SELECT 1 id".formatted(table));
+        Future<?> copy =
+            threads.submit(
+                () ->
+                    executeSql(
+                        copier,
+                        "CREATE TABLE %1$s_copy DISTRIBUTED BY HASH(id) BUCKETS 64 AS SELECT * FROM %1$s"
+                            .formatted(table)));
+        executeSql(loader, "INSERT INTO %s VALUES (2)".formatted(table));
+        copy.get();
+        try {
+          executeSql(copier, "ALTER TABLE %1$s REPLACE WITH TABLE %1$s_copy".formatted(table));
+        } catch (SQLException e) {
+          assertThat(e.getMessage()).contains("would be lost");
+        }
+
+        assertThat(executeSql(loader, "SELECT id FROM " + table))
+            .containsExactlyInAnyOrder("1", "2");
+      }
+    }
+  }
+
   /** Each INSERT writes partition 0, which has rows, and one that has never had any. */
   @ParameterizedTest
   @ValueSource(
