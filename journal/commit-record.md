@@ -93,7 +93,32 @@ A second phase must then be allowed companion writes, which its row counts ignor
 **Rewrites.** The partition's redo log is a companion under the same rule. Each step of the copy is a commit into the new partition with a `JobUpdate` of the progress. The switch is a `ReplacePartitions` with
 `expected_version` and `Command.job_updates`, under a `READ_MODIFY_WRITE` hold while the last log entries are applied. If the lease ends first, the version check refuses it, and it is tried again.
 
-Questions for a second reader: whether a companion needs its own lineage after a swap; whether a segment may span databases, which this record forbids; and whether 256 KiB bounds the offsets of the largest topic (about 8,000 partitions).
+## Second reading
+
+By an independent tester (a model), from the code; none of the following is built or measured. The record carries a Kafka batch and a transaction of several tables as it is.
+Redo logs, indexes and rewrites fit its shape, but need more than the section above says.
+
+| Question | Answer |
+|---|---|
+| Does a companion need its own lineage after a swap? | No. It belongs to the id of its base table, and moves with it. Leave it out of `LabelStatus.other_table_ids` instead: that list costs a random read for each exported label, and `keepsLabel` and `isRemoved` consult all its tables. |
+| May a segment span databases? | Yes, and it should, or each database costs open tablets. Keep the log in `PrecommitRedoLogs.TABLE_ID`, which has no database and which replay already accepts, and give each `Precommit` its `table_id`. Labels are then no longer unique in a record, so decide each member under its own `txn_id` and not by `refused_labels`. A refused member's rows are harmless in the log, so nothing is written again. The gate's scope must add the members' tables. |
+| Does 256 KiB bound the offsets? | Yes, if a source is named by its partition number alone: an entry has at most 19 bytes, which allows 13,000. With a topic name of 249 characters it is under 1,000. Check the worst case when a source is added, since an offset that grows past the limit refuses every later batch. |
+
+| Feature | Missing |
+|---|---|
+| Kafka | Any change of `progress` or `message` raises the step, which refuses the batches of all other coordinators. The counts for `max_error_number` must therefore be sources of their own, or new additive counters. |
+| Kafka | Only a label's purge shrinks a transaction's record, and a batch has no label. 1,000 jobs with two batches a second keep 170 million records a day, unless they share transactions. |
+| Kafka | Offsets advance at the commit, and the unfinished transaction does not keep its `job_updates`. So a backup cannot tell the offsets of the visible batches, and `ADMIN DISCARD LOST ROWS` cannot name the job whose records it skips. |
+| Kafka | A job belongs to a table id. After `REPLACE WITH TABLE` the labels follow the name, but the offsets stay with the old table, and are purged with it. |
+| Kafka | Each batch copies and compares all offsets of its job twice in replay, and twice more in the master's preview. `MAX_TOTAL_BYTES` is checked only when a job is created. |
+| Several tables | `MasterChecks.known_partition_ids` covers only `table_id`, so a `DELETE` can join only in the first table. |
+| Indexes | `DROP INDEX`, or the end of a rewrite, would fail the open loads with `TARGET_DROPPED`. Replay must skip a write to a purged companion. |
+| Rewrites | The first commit of its holder ends a `READ_MODIFY_WRITE` hold. Applying the last log entries would thus release the waiting loads before the switch, which then loses its version check. It needs a reason that the command ends. |
+| Rewrites | `ReplacePartitions` is refused beside any pre-commit, and a Flink job nearly always has one. The switch must move the pre-commits whose rows wait in the journal or a log to the new partition. |
+| Rewrites | A partition has no schema or distribution columns of its own yet. The switch must also keep the old partition's load indexes, which `TableSwapCheck` reads. |
+
+**Old records.** Journals were replayed by this code and by release 0.3.0, and compared after each entry: the outcomes, the serialized image and the writes to the history store.
+They came from 60 seeds of each release's simulator, and from 0.3.0's tests of replay and manifests. In 236,000 entries of levels 1 to 3, nothing differed.
 
 ## Evidence
 

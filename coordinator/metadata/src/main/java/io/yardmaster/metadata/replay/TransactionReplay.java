@@ -156,7 +156,8 @@ record TransactionReplay(MetadataDelta delta) {
           load = load.withUpdateTime(delta.timeMillis);
         }
         Partition visible =
-            new PartitionReplay(delta).recordVisibleLoad(partition.withNextVersionVisible(write, load));
+            new PartitionReplay(delta)
+                .recordVisibleLoad(partition.withNextVersionVisible(write, load));
         delta.putPartition(visible);
         if (PrecommitRedoLogs.isRedoLog(partition)) {
           continue; // No query reads it.

@@ -172,7 +172,8 @@ public final class InsertStatements {
     long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
     long tableId = createLoadedTable(name, command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
-      // The load begins at the statement's snapshot, which the query reads and which lacks the table.
+      // The load begins at the statement's snapshot, which the query reads and which lacks the
+      // table.
       Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
       LoadRequest request = SqlLoads.createRequest(table, context).build();
       return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));

@@ -126,7 +126,8 @@ class ConcurrentStatementTest {
       for (int round = 0; round < 5; round++) {
         String table = "scans" + round;
         executeSql(
-            loader, "CREATE TABLE %s DISTRIBUTED BY HASH(id) BUCKETS 1 AS SELECT 1 id".formatted(table));
+            loader,
+            "CREATE TABLE %s DISTRIBUTED BY HASH(id) BUCKETS 1 AS SELECT 1 id".formatted(table));
         Future<?> copy =
             threads.submit(
                 () ->
