@@ -113,12 +113,8 @@ public record LoadVolume(
     for (LoadSample sample : samples) {
       if (sample.timing().succeeded()) {
         log.recordPhases(sample.microsByPhase());
-        // The backlog times are parts of the phase "queue".
         long reportedMicros =
-            sample.microsByPhase().entrySet().stream()
-                .filter(phase -> !phase.getKey().endsWith("backlog"))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
+            sample.microsByPhase().values().stream().mapToLong(Long::longValue).sum();
         log.recordPhases(
             Map.of(
                 "other",
