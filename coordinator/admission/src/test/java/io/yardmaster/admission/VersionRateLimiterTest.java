@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 class VersionRateLimiterTest {
   private static final List<Long> PARTITION_IDS = List.of(1L);
   private static final long SMALL_GROUP_BYTES = 10_000;
+  private static final long SMALL_WRITE_BYTES = 500;
+  private static final long LARGE_WRITE_BYTES = 50_000;
 
   private final ManualClock clock = new ManualClock();
   private final VersionRateLimiter limiter =
@@ -68,8 +70,34 @@ class VersionRateLimiterTest {
   }
 
   @Test
+  void reportsNodeWithRowsetsOfUnevenSizeOnlyFromBurstAllowance() {
+    for (int version = 1; version <= 66; version++) {
+      recordSample(version, 0, version, version % 20 == 1 ? LARGE_WRITE_BYTES : SMALL_WRITE_BYTES);
+      assertThat(limiter.takeBackloggedNodeIds()).as("version=%d", version).isEmpty();
+      clock.advanceTime(Duration.ofSeconds(1));
+    }
+    clock.advanceTime(Duration.ofSeconds(1));
+
+    recordSample(67, 0, 67);
+
+    assertThat(limiter.takeBackloggedNodeIds()).containsExactly(1L);
+  }
+
+  @Test
+  void reportsFewUnmergedSmallRowsetsLongAfterLargeWrite() {
+    recordSample(1, 0, 1, LARGE_WRITE_BYTES);
+    recordSample(100, 0, 4);
+    recordSample(110, 0, 14);
+    clock.advanceTime(Duration.ofSeconds(4));
+
+    recordSample(111, 0, 15);
+
+    assertThat(limiter.takeBackloggedNodeIds()).containsExactly(1L);
+  }
+
+  @Test
   void forgetsRowsetLimitOnceNodeExceedsIt() {
-    limiter.recordSample(1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true));
+    limiter.recordSample(1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true, SMALL_WRITE_BYTES));
     assertThat(getNextDelayMillis()).isEqualTo(4_000);
     clock.advanceTime(Duration.ofMinutes(2));
 
@@ -119,10 +147,15 @@ class VersionRateLimiterTest {
   }
 
   private void recordSample(long contiguousVersion, long versionLag, int rowsetCount) {
+    recordSample(contiguousVersion, versionLag, rowsetCount, SMALL_WRITE_BYTES);
+  }
+
+  private void recordSample(
+      long contiguousVersion, long versionLag, int rowsetCount, long writtenBytes) {
     limiter.recordSample(
         1,
         new ReplicaSample(
-            1, 1, contiguousVersion, versionLag, rowsetCount, /* isAtRowsetLimit= */ false));
+            1, 1, contiguousVersion, versionLag, rowsetCount, /* isAtRowsetLimit= */ false, writtenBytes));
   }
 
   /** Returns the delay of a group that directly follows another. */

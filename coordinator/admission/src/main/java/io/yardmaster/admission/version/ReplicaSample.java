@@ -5,6 +5,7 @@ package io.yardmaster.admission.version;
  *
  * @param versionLag by how much {@code contiguousVersion} is below the tablet's visible version
  * @param isAtRowsetLimit whether the write was refused with {@code TOO_MANY_VERSIONS}
+ * @param writtenBytes the encoded size of the rows that the write had for this replica
  */
 public record ReplicaSample(
     long nodeId,
@@ -12,4 +13,5 @@ public record ReplicaSample(
     long contiguousVersion,
     long versionLag,
     int rowsetCount,
-    boolean isAtRowsetLimit) {}
+    boolean isAtRowsetLimit,
+    long writtenBytes) {}

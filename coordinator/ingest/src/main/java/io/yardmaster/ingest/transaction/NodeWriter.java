@@ -268,7 +268,7 @@ final class NodeWriter implements ConnectionWindow.Sender {
       for (int index = 0; index < request.items.size(); index++) {
         ReplicaResult result = reply.getWriteRows().getResults(index);
         hasRefusal |= result.getStatus() != Status.OK;
-        recordResult(request.items.get(index).replica(), result);
+        recordResult(request.items.get(index), result);
         request.items.get(index).reference().release();
       }
       return hasRefusal;
@@ -306,9 +306,10 @@ final class NodeWriter implements ConnectionWindow.Sender {
     }
   }
 
-  private void recordResult(ReplicaWrite replica, ReplicaResult result) {
+  private void recordResult(QueuedItem queued, ReplicaResult result) {
+    ReplicaWrite replica = queued.replica();
     if (result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS) {
-      context.limiter().recordSample(replica.getPartitionId(), replica.createSample(result));
+      context.limiter().recordSample(replica.getPartitionId(), replica.createSample(queued.item(), result));
     }
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;

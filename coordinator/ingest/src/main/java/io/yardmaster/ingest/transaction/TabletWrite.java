@@ -48,14 +48,15 @@ final class TabletWrite {
       return hasItems(itemCount);
     }
 
-    ReplicaSample createSample(ReplicaResult result) {
+    ReplicaSample createSample(WriteItem item, ReplicaResult result) {
       return new ReplicaSample(
           nodeId,
           replicaId,
           result.getContiguousVersion(),
           visibleVersion - result.getContiguousVersion(),
           result.getRowsetCount(),
-          result.getStatus() == Status.TOO_MANY_VERSIONS);
+          result.getStatus() == Status.TOO_MANY_VERSIONS,
+          item.getSerializedSize());
     }
   }
 
