@@ -24,6 +24,17 @@ final class ProductionPresets {
   private static final int CHECKPOINT_WRITER_COUNT = 200;
   private static final int ONE_STREAM_INTERVAL_SECONDS = 15;
 
+  /** A smaller run uses too little of its heaps to allocate them in advance. */
+  private static final double MIN_SCALE_FOR_FIXED_HEAP = 0.5;
+
+  /** As in the systemd unit. Unlike -Xms, these options also hold if the user replaces -Xmx. */
+  private static final List<String> FIXED_HEAP_OPTIONS =
+      List.of(
+          "-XX:InitialRAMPercentage=100",
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages");
+
   private final ProductionOptions options;
   private final Preset scenario;
   private final double scale;
@@ -58,11 +69,22 @@ final class ProductionPresets {
       nodeSettings.put("node_compaction_rate", "1600");
     }
     return new ClusterRequirements(
-        new MemberDefaults(Map.of(), List.of(machine.formatCoordinatorHeapOption())),
+        new MemberDefaults(Map.of(), listCoordinatorOptions(machine)),
         new MemberDefaults(nodeSettings, List.of(machine.formatNodeHeapOption(count))),
         count,
         false,
         options.nodeDelayMillis > 0 ? count : 0);
+  }
+
+  private List<String> listCoordinatorOptions(MachineSize machine) {
+    List<String> jvmOptions = new ArrayList<>();
+    jvmOptions.add(machine.formatCoordinatorHeapOption());
+    // TimeMeter cannot attribute the CPU time of a compiler thread that has exited.
+    jvmOptions.add("-XX:-UseDynamicNumberOfCompilerThreads");
+    if (scale >= MIN_SCALE_FOR_FIXED_HEAP && "Linux".equals(System.getProperty("os.name"))) {
+      jvmOptions.addAll(FIXED_HEAP_OPTIONS);
+    }
+    return jvmOptions;
   }
 
   int getCustomerCount() {

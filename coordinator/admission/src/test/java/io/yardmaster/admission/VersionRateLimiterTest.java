@@ -97,7 +97,8 @@ class VersionRateLimiterTest {
 
   @Test
   void forgetsRowsetLimitOnceNodeExceedsIt() {
-    limiter.recordSample(1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true, SMALL_WRITE_BYTES));
+    limiter.recordSample(
+        1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true, SMALL_WRITE_BYTES));
     assertThat(getNextDelayMillis()).isEqualTo(4_000);
     clock.advanceTime(Duration.ofMinutes(2));
 
@@ -155,7 +156,13 @@ class VersionRateLimiterTest {
     limiter.recordSample(
         1,
         new ReplicaSample(
-            1, 1, contiguousVersion, versionLag, rowsetCount, /* isAtRowsetLimit= */ false, writtenBytes));
+            1,
+            1,
+            contiguousVersion,
+            versionLag,
+            rowsetCount,
+            /* isAtRowsetLimit= */ false,
+            writtenBytes));
   }
 
   /** Returns the delay of a group that directly follows another. */

@@ -309,7 +309,9 @@ final class NodeWriter implements ConnectionWindow.Sender {
   private void recordResult(QueuedItem queued, ReplicaResult result) {
     ReplicaWrite replica = queued.replica();
     if (result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS) {
-      context.limiter().recordSample(replica.getPartitionId(), replica.createSample(queued.item(), result));
+      context
+          .limiter()
+          .recordSample(replica.getPartitionId(), replica.createSample(queued.item(), result));
     }
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;
