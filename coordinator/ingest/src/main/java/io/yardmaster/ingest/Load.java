@@ -505,10 +505,6 @@ public final class Load implements AutoCloseable {
 
     @Override
     public long flushRows(long maxKeptBytes) {
-      if (ended) {
-        // A body that is repeated is read on after its load has failed.
-        return 0;
-      }
       if (buffer.getByteCount() > maxKeptBytes) {
         deletedKeys.ifPresent(DeletedKeys::requireNoRewrittenKey);
         finishChunk();

@@ -9,7 +9,8 @@ public interface LoadBody {
    * Returns the bytes, as a stream that throws if they are truncated.
    *
    * @param timeout for the whole body
-   * @param stallListener runs within a read that has waited long for the sender
+   * @param stallListener runs within a read that has waited long for the sender. It may block, and
+   *     what it throws fails that read without consuming a byte.
    */
   InputStream openStream(Duration timeout, Runnable stallListener);
 

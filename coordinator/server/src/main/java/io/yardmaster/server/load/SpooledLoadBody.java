@@ -20,6 +20,9 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   /** A close can be read only after the body that precedes it. */
   private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(200);
 
+  /** Bounds the space that is reserved for bytes that have not arrived. */
+  private static final int MAX_READ_BYTES = 64 * 1024;
+
   private final RequestBody request;
   private final LoadBody source;
   private final SpoolSpace space;
@@ -47,6 +50,8 @@ final class SpooledLoadBody implements LoadBody, Closeable {
    * Waits for {@code delay}. Returns false if the sender has gone, or a byte could not be copied.
    */
   boolean awaitRepetition(Duration delay) {
+    // The listener would pass rows to the load of the attempt that has ended.
+    request.setStallListener(() -> {});
     try {
       // Only an authenticated load opens its body. Reading all of it reveals a close.
       byte[] bytes = new byte[8192];
@@ -156,7 +161,12 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   }
 
   private int readSource(byte[] destination, int offset, int length) throws IOException {
-    int byteCount = request.read(destination, offset, length);
+    int maxBytes = Math.min(length, MAX_READ_BYTES);
+    if (repeatable) {
+      // Before the read, because the stall listener can throw, and the copy must have no gap.
+      var _ = tryReserve(maxBytes, /* mayWait= */ true);
+    }
+    int byteCount = request.read(destination, offset, maxBytes);
     if (byteCount > 0 && repeatable) {
       repeatable = tryAppend(ByteBuffer.wrap(destination, offset, byteCount));
     } else if (byteCount < 0) {
@@ -178,7 +188,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   }
 
   private boolean tryAppend(ByteBuffer bytes) throws InterruptedIOException {
-    if (!tryReserve(bytes.remaining(), /* mayWait= */ true)) {
+    if (!tryReserve(bytes.remaining(), /* mayWait= */ false)) {
       return false;
     }
     spooledBytes += bytes.remaining();

@@ -2,6 +2,7 @@ package io.yardmaster.server.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -17,6 +18,8 @@ import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.server.http.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -131,6 +134,57 @@ class KafkaConnectorRouteTest {
         .endsWith("Loaded 6");
     assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
     assertThat(space.tryAcquire(1, 0, 1, Duration.ZERO)).as("space released twice").isFalse();
+  }
+
+  @Test
+  void repeatsWholeBodyAfterStallListenerFailsDuringWaitForSpace(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    SpoolSpace space = new SpoolSpace(16);
+    assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
+    Runnable failFlush =
+        () -> {
+          space.release(15);
+          throw new IllegalStateException("no replica majority");
+        };
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              InputStream input =
+                  body.openStream(Duration.ofMinutes(1), isRepeated ? () -> {} : failFlush);
+              if (isRepeated) {
+                return HttpReply.ofText(200, "Loaded " + new String(input.readAllBytes(), UTF_8))
+                    .toFuture();
+              }
+              assertThatIllegalStateException().isThrownBy(() -> input.readNBytes(2));
+              return HttpReply.ofText(503, "Refused").toFuture();
+            };
+    var route = new KafkaConnectorRoute(markRepetitions(attempts), MEMORY, space, directory);
+
+    assertThat(sendLoad(route, CONNECTOR_LABEL, "1,Cork", /* closesOutput= */ false))
+        .endsWith("Loaded 1,Cork");
+  }
+
+  @Test
+  void stallAfterFailedAttemptDoesNotRunItsListener() throws IOException {
+    AtomicInteger stallCount = new AtomicInteger();
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, _) ->
+            _ -> {
+              var _ = body.openStream(Duration.ofSeconds(1), stallCount::incrementAndGet);
+              return HttpReply.ofText(503, "Refused").toFuture();
+            };
+    String firstBytes = "x".repeat(64 << 10); // A route starts once its request buffer is full.
+
+    // The last byte never arrives, so the reply follows the body's timeout.
+    assertThat(
+            sendLoad(
+                new KafkaConnectorRoute(attempts, MEMORY),
+                CONNECTOR_LABEL,
+                firstBytes,
+                firstBytes.length() + 1,
+                /* closesOutput= */ false))
+        .isNotEmpty();
+    assertThat(stallCount).hasValue(0);
   }
 
   @Test
