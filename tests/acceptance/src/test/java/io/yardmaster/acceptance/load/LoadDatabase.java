@@ -19,6 +19,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A database for the loads and statements of one test. */
 final class LoadDatabase {
+  /**
+   * So many rows of two columns exceed the 6 MiB that a coordinator of the shared cluster buffers
+   * for a group.
+   */
+  static final int STREAMED_ROW_COUNT = 500_000;
+
   private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
 
   private final String name = "loaded_" + DATABASE_COUNT.incrementAndGet();
@@ -49,7 +55,7 @@ final class LoadDatabase {
     return sendLoad(table, body, () -> {}, headers);
   }
 
-  /** Runs {@code sql} after the large load has written its first chunk, and before it commits. */
+  /** Runs {@code sql} after the coordinator has parsed {@code body}, and before it commits. */
   JsonNode sendLoadAroundStatement(String sql, String table, String body, String... headers) {
     return sendLoad(table, addPadding(body), () -> executeSql(sql), headers);
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.load;
 
+import static io.yardmaster.acceptance.load.LoadDatabase.STREAMED_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
 class OpenLoadSchemaChangeTest {
-  private static final int STREAMED_ROW_COUNT = 150_000;
   private static final String OLD_ROW = "{\"k\":1,\"v\":1}\n";
   private static final String NEW_ROW = "{\"k\":2,\"Weight\":7,\"extra\":0}\n";
 
@@ -47,10 +47,10 @@ class OpenLoadSchemaChangeTest {
         "[2, NULL, NULL]");
   }
 
-  @Test
-  void streamedLoadWithAddedColumnFailsRetryably() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamedLoadWithAddedColumnFailsRetryably(boolean twoPhase) throws IOException {
     createTable("v INT");
-    // A two-phase load streams from about 1 MiB, whether or not its sender stalls.
     assertRetryable(
         database.sendLoadInTwoParts(
             "t",
@@ -58,7 +58,7 @@ class OpenLoadSchemaChangeTest {
             toStatements("ADD COLUMN weight INT"),
             NEW_ROW,
             "format:json",
-            "two_phase_commit:true"));
+            "two_phase_commit:" + twoPhase));
   }
 
   @Test

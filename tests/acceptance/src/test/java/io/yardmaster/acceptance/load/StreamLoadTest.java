@@ -12,9 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.TestInfo;
 
 /** Loads with curl through one coordinator, and reads the rows through another. */
@@ -186,13 +189,14 @@ class StreamLoadTest {
         "belongs to partition 'p20260301000000'", "3,2026-03-01", "partitions:p20260201000000");
   }
 
-  @Test
-  void streamedLoadTakesEffectWhollyOrNotAtAll() {
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, LoadDatabase.STREAMED_ROW_COUNT})
+  void largeLoadTakesEffectWhollyOrNotAtAll(long rowCount) {
     createTable(EVENTS);
     String rows =
-        IntStream.range(0, 200_000).mapToObj(id -> id + ",Cork,1\n").collect(Collectors.joining());
+        LongStream.range(0, rowCount).mapToObj(id -> id + ",Cork,1\n").collect(Collectors.joining());
 
-    assertFails("Line 200001", rows + "last,Cork,1", "label:large");
+    assertFails("Line " + (rowCount + 1), rows + "last,Cork,1", "label:large");
     loadRows(rows, "label:large");
 
     assertThat(
@@ -200,7 +204,8 @@ class StreamLoadTest {
                 .executeSql("SELECT count(*), sum(id) FROM %s.t".formatted(database))
                 .getFirst()
                 .values())
-        .containsExactly("200000", "19999900000");
+        .map(Long::parseLong)
+        .containsExactly(rowCount, rowCount * (rowCount - 1) / 2);
   }
 
   @Test

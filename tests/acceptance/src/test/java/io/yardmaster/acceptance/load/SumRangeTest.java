@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.load;
 
+import static io.yardmaster.acceptance.load.LoadDatabase.STREAMED_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Storage nodes let a stored SUM wrap, so the load that would cause it must fail. */
 class SumRangeTest {
@@ -85,25 +87,27 @@ class SumRangeTest {
         database.sendLoadAroundStatement(
             "INSERT INTO $db.t VALUES (1, %d)".formatted(added),
             "t",
-            "1,1000000000000000000\n" + "2,1\n".repeat(200_000));
+            "1,1000000000000000000\n" + "2,1\n".repeat(STREAMED_ROW_COUNT));
     database.commitLabel("a");
 
     assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
     assertThat(database.executeSql("SELECT id FROM $db.t WHERE total < 0")).isEmpty();
   }
 
-  @Test
-  void sumOverChunksOfLargeLoadIsChecked() {
+  /** The sizes are one lookup of a group, several lookups of buffered rows, and a stream. */
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 300_000, STREAMED_ROW_COUNT})
+  void sumOverChunksOfLargeLoadIsChecked(int rowCount) {
     createTable("BIGINT");
     String largeRow = "1,5000000000000000000\n";
-    String smallRows = "2,1\n".repeat(200_000);
+    String smallRows = "2,1\n".repeat(rowCount);
 
     database.assertLoadFails(OUT_OF_RANGE, "t", largeRow + smallRows + largeRow);
     database.loadRows("t", largeRow + "3,5000000000000000000");
     database.loadRows("t", smallRows);
 
     assertThat(database.executeSql("SELECT total FROM $db.t WHERE id = 2"))
-        .containsExactly("[200000]");
+        .containsExactly("[" + rowCount + "]");
   }
 
   @ParameterizedTest
@@ -116,7 +120,7 @@ class SumRangeTest {
         database.sendLoadAroundStatement(
             "INSERT INTO $db.t VALUES (1, %d)".formatted(added),
             "t",
-            "1,1000000000000000000\n" + "2,1\n".repeat(200_000));
+            "1,1000000000000000000\n" + "2,1\n".repeat(STREAMED_ROW_COUNT));
 
     assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
     assertThat(database.executeSql("SELECT id FROM $db.t WHERE total < 0")).isEmpty();
