@@ -48,7 +48,7 @@ row is one run, and rows that differ by less than a factor of two decide nothing
 
 **G21 has not been met.** In four more runs, one of them with three owners, the cluster got 3 to 7 cores, the driver lagged by seconds, and
 almost no load succeeded. In one, the partition stayed at one visible version for over 5 s. CPU starvation is the likely cause, but that was
-not shown, and a cluster in that state should still finish some loads. Groups that time out after their rows were written are the first suspect.
+not shown, and a cluster in that state should still finish some loads. A later test showed that [groups timed out after most of their writes](bugs/group-write-collapse.md).
 
 On the virtual clock, with 120 tables at 10 loads a second each and 50 ms replies, no load takes over 115 ms
 (`GroupRateLimitTest`). With 200 ms replies, a load behind another group takes 206 ms (`OverlappingGroupsTest`).
@@ -66,6 +66,6 @@ stream's tablets about 1,000 rows in each chunk instead of 50. Its gain end to e
 
 ## Next
 
-- Measure G20, G21, G13 and G16, and one owner against three, on an idle machine. Then starve the cluster, and find why its throughput collapses.
+- Measure G20, G21, G13 and G16, and one owner against three, on an idle machine.
 - A forward is encoded as one batch and decoded again. At feature level 4 it could carry the rows by bucket.
 - A group's rows could be written while it waits for its version, at the price of more runs.

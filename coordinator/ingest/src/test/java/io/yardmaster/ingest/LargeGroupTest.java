@@ -17,9 +17,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads of several MiB into a single tablet, whose group is larger than a frame. */
 class LargeGroupTest {
@@ -81,15 +85,39 @@ class LargeGroupTest {
         .isEqualTo(2 * ROW_COUNT);
   }
 
+  /** The tables get 6 loads of 1 MiB a second, of which the nodes can write 2. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void overloadedNodesSpendMostOfTheirTimeOnLoadsThatSucceed(int tableCount) {
+    cluster.nodes.forEach(node -> node.mebibytesPerSecond = 2);
+    List<Table> tables =
+        Stream.generate(() -> cluster.master.createTable(1, 1, cluster.random))
+            .limit(tableCount)
+            .toList();
+    int seconds = 150;
+    List<CompletableFuture<LoadResult>> results = new ArrayList<>();
+
+    for (int index = 0; index < 6 * seconds; index++) {
+      results.add(submitLoad(tables.get(index % tableCount), /* firstId= */ 0, 1 << 16));
+      cluster.loop.advanceMillis(1_000 / 6);
+    }
+
+    assertThat(results.stream().filter(result -> result.state() == Future.State.SUCCESS).count())
+        .isGreaterThan(2 * seconds * 3 / 4);
+  }
+
   private CompletableFuture<LoadResult> submitLoad(int index) {
-    long firstId = (long) index * ROW_COUNT;
+    return submitLoad(table, (long) index * ROW_COUNT, ROW_COUNT);
+  }
+
+  private CompletableFuture<LoadResult> submitLoad(Table target, long firstId, int rowCount) {
     try (Load load =
-        cluster.getService(0).beginLoad(LoadRequest.builder(table, "loader").build())) {
+        cluster.getService(0).beginLoad(LoadRequest.builder(target, "loader").build())) {
       load.appendRows(
           Batch.of(
-              ROW_COUNT,
-              Vector.wrap(Types.BIGINT, new long[ROW_COUNT]),
-              Vector.wrap(Types.BIGINT, LongStream.range(firstId, firstId + ROW_COUNT).toArray())));
+              rowCount,
+              Vector.wrap(Types.BIGINT, new long[rowCount]),
+              Vector.wrap(Types.BIGINT, LongStream.range(firstId, firstId + rowCount).toArray())));
       load.setConcurrentArrivals(true);
       return load.commit();
     }

@@ -188,7 +188,9 @@ public final class GroupCommitter implements LoadCommitter {
             ? applyDecision(running, loads, delay, decision)
             : applyFailure(running, loads, YardmasterException.from(thrown));
     long tableId = running.getGroup().getSchema().tableId();
-    getQueue(tableId).finishGroup(running, retries);
+    TableQueue queue = getQueue(tableId);
+    queue.recordDuration(running, context.loop().nanoTime(), /* isWritten= */ thrown == null);
+    queue.finishGroup(running, retries);
     startDueGroups(tableId);
   }
 

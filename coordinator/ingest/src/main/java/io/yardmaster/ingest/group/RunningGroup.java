@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class RunningGroup {
   private final LoadGroup group;
   private final long startNanos;
+  private final long inFlightBytes;
   private final CompletableFuture<Void> predecessorsFinished;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private volatile boolean exclusive;
@@ -20,12 +21,23 @@ final class RunningGroup {
   RunningGroup(LoadGroup group, long startNanos, List<RunningGroup> predecessors) {
     this.group = group;
     this.startNanos = startNanos;
+    inFlightBytes = sumRowBytes(group, predecessors);
     exclusive = group.getFirstLoad().mayLookUpKeys();
     predecessorsFinished =
         CompletableFuture.allOf(
             predecessors.stream()
                 .map(earlier -> earlier.finished)
                 .toArray(CompletableFuture<?>[]::new));
+  }
+
+  static long sumRowBytes(LoadGroup group, List<RunningGroup> predecessors) {
+    return group.getRowBytes()
+        + predecessors.stream().mapToLong(earlier -> earlier.group.getRowBytes()).sum();
+  }
+
+  /** Returns the bytes of its own rows and of its predecessors' rows. */
+  long getInFlightBytes() {
+    return inFlightBytes;
   }
 
   LoadGroup getGroup() {

@@ -33,14 +33,14 @@ final class TableQueue {
   /** Per partition. At that interval, it hides writes of up to 250 ms. */
   private static final int MAX_RUNNING_GROUP_COUNT = 4;
 
-  private final long maxGroupBytes;
+  private final GroupWindow window;
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
   private final List<RunningGroup> runningGroups = new ArrayList<>();
   private long lastArrivalNanos;
   private boolean expectsArrivals;
 
   TableQueue(long maxGroupBytes) {
-    this.maxGroupBytes = maxGroupBytes;
+    window = new GroupWindow(maxGroupBytes);
   }
 
   /** Joins, and so merges, the waiting groups that accept the load. */
@@ -54,7 +54,8 @@ final class TableQueue {
         joinedGroups.add(group);
       }
     }
-    if (joinedGroups.isEmpty() || !LoadGroup.canMerge(joinedGroups, queued, maxGroupBytes)) {
+    if (joinedGroups.isEmpty()
+        || !LoadGroup.canMerge(joinedGroups, queued, window.getMaxGroupBytes())) {
       joinedGroups.forEach(LoadGroup::markFull);
       waitingGroups.add(new LoadGroup(queued));
       return;
@@ -130,6 +131,15 @@ final class TableQueue {
     return running;
   }
 
+  /** Adapts the size of the next groups to the time that {@code running} has taken. */
+  void recordDuration(RunningGroup running, long nowNanos, boolean isWritten) {
+    long previousMaxBytes = window.getMaxGroupBytes();
+    window.recordGroup(running.getInFlightBytes(), nowNanos - running.getStartNanos(), isWritten);
+    if (window.getMaxGroupBytes() != previousMaxBytes) {
+      regroupLoads(streamLoads());
+    }
+  }
+
   /** Puts {@code retries} back, ahead of the loads that arrived later. */
   void finishGroup(RunningGroup running, List<QueuedLoad> retries) {
     runningGroups.remove(running);
@@ -153,6 +163,7 @@ final class TableQueue {
     List<RunningGroup> predecessors = listPredecessors(group);
     return predecessors.isEmpty()
         || (predecessors.size() < MAX_RUNNING_GROUP_COUNT
+            && RunningGroup.sumRowBytes(group, predecessors) <= window.getByteCount()
             && !group.getFirstLoad().mayLookUpKeys()
             && predecessors.stream().noneMatch(RunningGroup::isExclusive));
   }

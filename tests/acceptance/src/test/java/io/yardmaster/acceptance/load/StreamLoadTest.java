@@ -16,9 +16,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads with curl through one coordinator, and reads the rows through another. */
 class StreamLoadTest {
@@ -194,7 +194,9 @@ class StreamLoadTest {
   void largeLoadTakesEffectWhollyOrNotAtAll(long rowCount) {
     createTable(EVENTS);
     String rows =
-        LongStream.range(0, rowCount).mapToObj(id -> id + ",Cork,1\n").collect(Collectors.joining());
+        LongStream.range(0, rowCount)
+            .mapToObj(id -> id + ",Cork,1\n")
+            .collect(Collectors.joining());
 
     assertFails("Line " + (rowCount + 1), rows + "last,Cork,1", "label:large");
     loadRows(rows, "label:large");
