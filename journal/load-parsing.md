@@ -17,7 +17,7 @@ any thread:                              \-> typed columns (a page) -/
   It now covers booleans, doubles, 19-digit integers, rounding and ISO 8601 offsets, each of which used to create objects.
 - A converted block is kept as a *page*. Joining loads to a group appends lists. `BucketEncoder` copies each value once, into its tablet's batch, which all replicas share.
   Lookups and panels get a lazy concatenation, so a column that nobody reads is not copied.
-- From 8 MiB on, workers convert a load's blocks. Rejections wait in their block, so the error log is in line order whichever thread found them.
+- From 8 MiB on, workers convert a load's blocks; [expressions stay on its own thread](bugs/parallel-conversion.md). Rejections wait in their block, so the error log is in line order whichever thread found them.
 
 ## Measurements
 

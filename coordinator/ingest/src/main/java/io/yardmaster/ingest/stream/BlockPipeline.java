@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Throwables;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.Load;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,8 +13,13 @@ import java.util.function.Consumer;
 /**
  * Converts the blocks of one load, and passes them on in input order on the load's own thread. Once
  * a load has proved large, workers convert its blocks while that thread reads the next ones.
+ *
+ * <p>Expressions stay on the load's thread. Their time has no bound in the size of a block, and only
+ * there does the load's {@code RequestControl} pause or stop them.
  */
 final class BlockPipeline {
+  private record PendingBlock(EvaluatedBlock evaluated, CompletableFuture<Batch> columns) {}
+
   /** A block and its converted columns fit the L2 cache. */
   static final int BLOCK_BYTES = 256 * 1024;
 
@@ -31,7 +37,7 @@ final class BlockPipeline {
   private final Load load;
   private final Executor workers;
   private final Consumer<ConvertedBlock> consumer;
-  private final Deque<CompletableFuture<ConvertedBlock>> pendingBlocks = new ArrayDeque<>(0);
+  private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>(0);
   private final Deque<InputBlock> freeBlocks = new ArrayDeque<>(1);
   private long inlineBytes;
   private boolean isParallel;
@@ -53,23 +59,25 @@ final class BlockPipeline {
     if (!isParallel && inlineBytes >= MIN_PARALLEL_BYTES) {
       isParallel = load.getMemory().tryAddSpareBytes(MAX_PENDING_BLOCK_COUNT * PENDING_BLOCK_BYTES);
     }
-    if (!isParallel || block.getByteCount() > MAX_REUSED_BLOCK_BYTES) {
-      consumeThrough(block);
+    EvaluatedBlock evaluated = block.mapping.evaluateFields(block);
+    if (!isParallel || evaluated.byteCount() > MAX_REUSED_BLOCK_BYTES) {
+      convertInline(evaluated);
       return;
     }
     pendingBlocks.add(
-        CompletableFuture.supplyAsync(() -> block.mapping.convertBlock(block, load), workers));
+        new PendingBlock(
+            evaluated,
+            CompletableFuture.supplyAsync(
+                () -> block.mapping.convertColumns(evaluated, load), workers)));
     while (pendingBlocks.size() > MAX_PENDING_BLOCK_COUNT
-        || (!pendingBlocks.isEmpty() && pendingBlocks.getFirst().isDone())) {
+        || (!pendingBlocks.isEmpty() && pendingBlocks.getFirst().columns().isDone())) {
       consumeOldestBlock();
     }
   }
 
   /** Passes on all pending blocks, and then {@code block}. */
   void consumeThrough(InputBlock block) {
-    consumePendingBlocks();
-    inlineBytes += block.getByteCount();
-    consumeBlock(block.mapping.convertBlock(block, load));
+    convertInline(block.mapping.evaluateFields(block));
   }
 
   void consumePendingBlocks() {
@@ -86,22 +94,29 @@ final class BlockPipeline {
     inlineBytes = 0;
   }
 
+  private void convertInline(EvaluatedBlock evaluated) {
+    consumePendingBlocks();
+    inlineBytes += evaluated.input().getByteCount();
+    consumeBlock(evaluated, evaluated.input().mapping.convertColumns(evaluated, load));
+  }
+
   private void consumeOldestBlock() {
-    ConvertedBlock converted;
+    PendingBlock pending = pendingBlocks.remove();
+    Batch columns;
     try {
-      converted = pendingBlocks.remove().join();
+      columns = pending.columns().join();
     } catch (CompletionException e) {
       if (e.getCause() != null) {
         Throwables.throwIfUnchecked(e.getCause());
       }
       throw e;
     }
-    consumeBlock(converted);
+    consumeBlock(pending.evaluated(), columns);
   }
 
-  private void consumeBlock(ConvertedBlock converted) {
-    consumer.accept(converted);
-    InputBlock block = converted.input();
+  private void consumeBlock(EvaluatedBlock evaluated, Batch columns) {
+    InputBlock block = evaluated.input();
+    consumer.accept(block.mapping.filterRows(evaluated, columns));
     if (block.getByteCount() <= MAX_REUSED_BLOCK_BYTES) {
       block.clear();
       freeBlocks.push(block);

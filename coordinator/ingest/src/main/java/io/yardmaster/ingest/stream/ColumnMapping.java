@@ -241,8 +241,8 @@ final class ColumnMapping {
     return hasTypedValue;
   }
 
-  /** Evaluates the headers' expressions and converts the columns. Threads may call it at once. */
-  ConvertedBlock convertBlock(InputBlock block, Load load) {
+  /** Evaluates the expressions of the headers columns and delete, on the load's thread. */
+  EvaluatedBlock evaluateFields(InputBlock block) {
     int rowCount = block.texts.getRowCount();
     RowSelection selection = block.createSelection();
     Vector[] derivedValues = new Vector[derivedFields.size()];
@@ -254,9 +254,18 @@ final class ColumnMapping {
                 slot < fieldCount
                     ? block.texts.getColumn(slot).toVector()
                     : derivedValues[slot - fieldCount]);
+    long byteCount = block.getByteCount();
     for (int index = 0; index < derivedValues.length; index++) {
       derivedValues[index] = derivedFields.get(index).evaluateRows(slotRows, selection);
+      byteCount += (long) Long.BYTES * rowCount + derivedValues[index].sumStringLengths();
     }
+    return new EvaluatedBlock(block, slotRows, selection, byteCount);
+  }
+
+  /** Returns the written columns. Several threads may call it at once, for different blocks. */
+  Batch convertColumns(EvaluatedBlock evaluated, Load load) {
+    InputBlock block = evaluated.input();
+    Batch slotRows = evaluated.slotRows();
     List<InputColumn> columnValues = new ArrayList<>(columnSlots.size());
     for (int slot : columnSlots) {
       columnValues.add(
@@ -269,7 +278,15 @@ final class ColumnMapping {
           fieldVariants.get(index).columnIndex(),
           new InputColumn.Parsed(block.texts.getColumn(fieldCount + index)));
     }
-    Batch converted = load.convertRows(rowCount, columnValues, selection);
+    return load.convertRows(slotRows.getRowCount(), columnValues, evaluated.selection());
+  }
+
+  /** Applies the header where and the checks that need {@code converted}, on the load's thread. */
+  ConvertedBlock filterRows(EvaluatedBlock evaluated, Batch converted) {
+    InputBlock block = evaluated.input();
+    Batch slotRows = evaluated.slotRows();
+    RowSelection selection = evaluated.selection();
+    int rowCount = converted.getRowCount();
     int unselectedCount = 0;
     if (whereCondition != null) {
       Vector matches = whereCondition.evaluateRows(slotRows.appendColumns(converted), selection);

@@ -46,8 +46,8 @@ final class HeaderExpression {
     return inputSlots.stream();
   }
 
-  /** Returns a value for each row, which is NULL if the row fails. An evaluator has state. */
-  synchronized Vector evaluateRows(Batch rows, RowSelection selection) {
+  /** Returns a value for each row, which is NULL if the row fails. Not thread-safe. */
+  Vector evaluateRows(Batch rows, RowSelection selection) {
     return evaluateRange(rows, 0, rows.getRowCount(), selection);
   }
 

@@ -223,6 +223,10 @@ public final class StreamLoader {
             }
           }) {
         options.format().readRows(input, fields, batcher);
+      } finally {
+        // A body that is repeated is read on, and may stall, after its load has failed.
+        memory.setSpareMemoryReleaser(() -> {});
+        request.body().setReadAhead(0);
       }
     }
 

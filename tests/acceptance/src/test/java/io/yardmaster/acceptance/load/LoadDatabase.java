@@ -76,6 +76,17 @@ final class LoadDatabase {
   JsonNode sendLoadInParts(
       String table, List<String> bodyParts, List<List<String>> statements, String... headers)
       throws IOException {
+    return sendLoadAroundActions(
+        table,
+        bodyParts,
+        Lists.<List<String>, Runnable>transform(statements, list -> () -> list.forEach(this::executeSql)),
+        headers);
+  }
+
+  /** Runs each of {@code actions} after the coordinator has read the part at its index. */
+  JsonNode sendLoadAroundActions(
+      String table, List<String> bodyParts, List<Runnable> actions, String... headers)
+      throws IOException {
     URI uri =
         URI.create(
             "http://%s/api/%s/%s/_stream_load".formatted(loadClient.httpAddress(), name, table));
@@ -89,9 +100,9 @@ final class LoadDatabase {
       connection.setRequestProperty(parts[0], parts[1]);
     }
     try (OutputStream body = connection.getOutputStream()) {
-      for (int index = 0; index < statements.size(); index++) {
+      for (int index = 0; index < actions.size(); index++) {
         body.write(addPadding(bodyParts.get(index)).getBytes(UTF_8));
-        statements.get(index).forEach(this::executeSql);
+        actions.get(index).run();
       }
       body.write(bodyParts.getLast().getBytes(UTF_8));
     }
