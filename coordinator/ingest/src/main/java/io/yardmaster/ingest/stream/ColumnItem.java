@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 record ColumnItem(String name, @Nullable String expression) {
   private static final Pattern ITEM = Pattern.compile("(?:`([^`]++)`|([^\\s=`]++))\\s*+(?:=(.+))?");
 
+  /** Four for each column of the widest table. */
+  private static final int MAX_COUNT = 8192;
+
   /** Returns null unless {@code text} has the form {@code a, tmp, b = f(tmp, ',')}. */
   static @Nullable List<ColumnItem> parseList(String text) {
     List<ColumnItem> items = new ArrayList<>();
-    for (String itemText : splitAtTopLevelCommas(text)) {
+    List<String> itemTexts = splitAtTopLevelCommas(text);
+    HeaderReader.checkLimit("The number of items in the header columns", itemTexts.size(), MAX_COUNT);
+    for (String itemText : itemTexts) {
       Matcher item = ITEM.matcher(itemText.strip());
       if (!item.matches()) {
         return null;

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the headers that describe the syntax of a body. */
 record FormatHeaders(HeaderReader headers) {
+  /** Each step takes several hundred bytes of heap, for as long as its load is open. */
+  private static final int MAX_PATH_STEP_COUNT = 16_384;
+
+  private static final CharMatcher STEP_STARTS = CharMatcher.anyOf("$.[");
   private static final ObjectReader PATH_LIST_READER =
       new ObjectMapper().readerForArrayOf(String.class);
   private static final ImmutableMap<String, Function<FormatHeaders, InputFormat>> FORMATS =
@@ -106,6 +110,12 @@ record FormatHeaders(HeaderReader headers) {
   private InputFormat readJson() {
     if (headers.findInteger("skip_lines", 0).orElse(0) > 0) {
       throw headers.createError("skip_lines", "a CSV format with it");
+    }
+    for (String name : List.of("jsonpaths", "json_root")) {
+      HeaderReader.checkLimit(
+          "The number of path steps in the header " + name,
+          STEP_STARTS.countIn(headers.findText(name).orElse("")),
+          MAX_PATH_STEP_COUNT);
     }
     String delimiter = headers.findDelimiter("line_delimiter").orElse("\n");
     return new InputFormat.Json(

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** Refuses headers that a client has encoded in another character set than UTF-8. */
 final class HeaderEncoding {
-  /** A constant of SQL, whose content is group 2. */
-  private static final Pattern LITERAL = Pattern.compile("(['\"])((?:\\\\.|(?!\\1)[^\\\\])*+)\\1");
+  /** A constant of SQL, whose content is group 2. An unclosed one matches too, in linear time. */
+  private static final Pattern LITERAL = Pattern.compile("(['\"])((?:\\\\.|(?!\\1)[^\\\\])*+)\\1?");
 
   /** The HTTP libraries of Java send ? for a character that ISO 8859-1 lacks. */
   private static final Pattern JAVA_USER_AGENT = Pattern.compile("Java|Apache-HttpClient");

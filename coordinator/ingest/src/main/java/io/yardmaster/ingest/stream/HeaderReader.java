@@ -155,6 +155,13 @@ public final class HeaderReader {
             .formatted(name, findText(name).orElse(""), expectedForm));
   }
 
+  static void checkLimit(String subject, long value, int limit) {
+    if (value > limit) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED, "%s is %d, which exceeds limit=%d".formatted(subject, value, limit));
+    }
+  }
+
   private static String normalizeName(String name) {
     return WORD_SEPARATORS.replaceFrom(name, '_');
   }

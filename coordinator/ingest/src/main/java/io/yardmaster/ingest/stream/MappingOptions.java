@@ -3,7 +3,9 @@ package io.yardmaster.ingest.stream;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -21,6 +23,9 @@ record MappingOptions(
     Optional<String> deleteCondition,
     Optional<String> sequenceField,
     boolean partial) {
+
+  /** Parsing and binding take about a thousand times the text, which admission does not count. */
+  private static final int MAX_EXPRESSION_LENGTH = 64 * 1024;
 
   private enum MergeType {
     APPEND,
@@ -57,10 +62,20 @@ record MappingOptions(
     if (!hiddenColumns.stream().map(Ascii::toUpperCase).allMatch(HIDDEN_COLUMNS::contains)) {
       throw headers.createError("hidden_columns", "names from " + HIDDEN_COLUMNS);
     }
+    Optional<String> whereCondition = headers.findText("where");
+    HeaderReader.checkLimit(
+        "The total length of the expressions in columns, where and delete",
+        Streams.concat(
+                columns.stream().map(ColumnItem::expression).filter(Objects::nonNull),
+                whereCondition.stream(),
+                deleteCondition.stream())
+            .mapToLong(String::length)
+            .sum(),
+        MAX_EXPRESSION_LENGTH);
     return new MappingOptions(
         columns,
         hiddenColumns,
-        headers.findText("where"),
+        whereCondition,
         mergeType == MergeType.DELETE ? Optional.of("true") : deleteCondition,
         headers.getNames("function_column.sequence_col").stream().findFirst(),
         partial);

@@ -1,11 +1,13 @@
 package io.yardmaster.ingest.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.ZoneOffset;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class HeaderEncodingTest {
   @Test
@@ -25,6 +27,15 @@ class HeaderEncodingTest {
     assertThatThrownBy(() -> StreamLoadOptions.read(new HeaderReader(javaHeaders), ZoneOffset.UTC))
         .hasMessageContainingAll("header columns", "'?'");
     assertThat(readOptions("where", "city in ('?', '\\?\\?') or city regexp 'a?b?'")).isNotNull();
+  }
+
+  /** A search from each of the quotes to the end would take an hour. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void scansUnclosedConstantOnce() {
+    HeaderReader headers = new HeaderReader(Map.of("where", "a='?" + "\\'".repeat(500_000)));
+
+    assertThatNoException().isThrownBy(() -> HeaderEncoding.checkLiterals(headers));
   }
 
   private static StreamLoadOptions readOptions(String name, String value) {
