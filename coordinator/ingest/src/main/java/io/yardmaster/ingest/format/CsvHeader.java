@@ -1,12 +1,14 @@
 package io.yardmaster.ingest.format;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.primitives.Ints;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.CsvRecord.QuoteMode;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ final class CsvHeader {
   private final RowConsumer consumer;
   private final LineReader lines;
   private final CsvRecord record;
+
+  /** Null until a name is looked up. */
+  private @Nullable ToIntFunction<String> nameIndex;
 
   /** The index in {@code fields} of each value. */
   private int[] fieldIndexes;
@@ -66,7 +73,7 @@ final class CsvHeader {
   void skipLine() throws IOException, InvalidRowException {
     lines.checkEncoding();
     record.parseRecord(QuoteMode.DATA);
-    if (record.hasUnquotedLineBreak()) {
+    if (record.hasUnquotedLineBreak() && !hasQuotedLineBreak()) {
       throw new InvalidRowException(
           "the skipped line contains CR or LF; " + record.suggestLineDelimiter());
     }
@@ -155,6 +162,16 @@ final class CsvHeader {
     return true;
   }
 
+  /** Returns whether quotes explain the line break of a skipped line, as in a wrapped cell. */
+  private boolean hasQuotedLineBreak() throws IOException {
+    try {
+      record.parseRecord(QuoteMode.SINGLE_LINE);
+      return !record.hasUnquotedLineBreak() && !lines.lacksDelimiter();
+    } catch (InvalidRowException _) {
+      return false;
+    }
+  }
+
   private @Nullable String findSkippedData() throws IOException {
     try {
       record.parseRecord(QuoteMode.SINGLE_LINE);
@@ -187,9 +204,11 @@ final class CsvHeader {
     if (fields.getCount() > 1 || record.getValueCount() > 1) {
       return;
     }
-    List<String> names =
-        Splitter.on(CsvRecord.COMMON_SEPARATORS).splitToList(record.getFirstLine());
-    if (names.size() > 1 && names.stream().anyMatch(name -> fields.findIndex(name) >= 0)) {
+    String line = record.getFirstLine();
+    if (CsvRecord.COMMON_SEPARATORS.matchesAnyOf(line)
+        && Splitter.on(CsvRecord.COMMON_SEPARATORS)
+            .splitToStream(line)
+            .anyMatch(name -> findFieldIndex(name) >= 0)) {
       throw new InvalidRowException(
           "the line names the only field beside others; set the header column_separator, and list all fields in the header columns");
     }
@@ -210,11 +229,19 @@ final class CsvHeader {
     return consumer.hasTypedValues(Arrays.asList(valuesByField));
   }
 
-  /** Data frames without names write 0,1,2 as their header. */
+  /** Data frames without names write 0,1,2 as their header, and pivot tables Country,2023,2024. */
   private static boolean areColumnNumbers(List<@Nullable String> values) {
-    return values.size() > 1
-        && IntStream.range(0, values.size())
-            .allMatch(index -> Integer.toString(index).equals(values.get(index)));
+    List<@Nullable Integer> numbers =
+        values.stream()
+            .<@Nullable Integer>map(value -> Ints.tryParse(requireNonNullElse(value, "")))
+            .dropWhile(Objects::isNull)
+            .toList();
+    if (numbers.size() < 2) {
+      return false;
+    }
+    int firstNumber = numbers.size() == values.size() ? 0 : requireNonNull(numbers.getFirst());
+    return IntStream.range(0, numbers.size())
+        .allMatch(index -> Objects.equals(numbers.get(index), firstNumber + index));
   }
 
   private void declareDeleteMarkers(List<@Nullable String> names) {
@@ -272,12 +299,19 @@ final class CsvHeader {
 
   private boolean namesAllFields(List<@Nullable String> values) {
     return record.getValueCount() == fields.getCount()
-        && values.stream().allMatch(value -> value != null && fields.findIndex(value) >= 0)
+        && values.stream().allMatch(value -> value != null && findFieldIndex(value) >= 0)
         && areDistinctFields(findFieldIndexes(values));
   }
 
   private int[] findFieldIndexes(List<@Nullable String> names) {
-    return names.stream().mapToInt(name -> name == null ? -1 : fields.findIndex(name)).toArray();
+    return names.stream().mapToInt(name -> name == null ? -1 : findFieldIndex(name)).toArray();
+  }
+
+  private int findFieldIndex(String name) {
+    if (nameIndex == null) {
+      nameIndex = fields.createNameIndex();
+    }
+    return nameIndex.applyAsInt(name);
   }
 
   private static boolean areDistinctFields(int[] indexes) {

@@ -130,11 +130,16 @@ final class CsvRecord {
     return possibleRowCount > 1 ? lines.getLineNumber() - firstLineNumber : 0;
   }
 
-  /** Forgets the previous record. Call it after each move to a new line. */
+  /** Call it after each move to a new line. */
   void startRecord() {
     firstLineNumber = lines.getLineNumber();
+  }
+
+  /** Forgets the record. Call it before each move to a new line. */
+  void releaseRecord() {
     firstLine = null;
     possibleRowCount = 0;
+    text.releaseText();
   }
 
   /** An error after the first line ends the load, as the record may have absorbed valid rows. */

@@ -31,6 +31,7 @@ final class CsvRowReader {
   private final CsvHeader header;
   private final boolean handlesDoubleQuotes;
   private final boolean endsLinesAtBreak;
+  private final boolean hasControlDelimiter;
 
   /** Counts the header rows, but not the skipped lines. */
   private long recordCount;
@@ -47,11 +48,16 @@ final class CsvRowReader {
         format.quoteHandling() == QuoteHandling.TRIM
             || (format.quoteHandling() == QuoteHandling.REJECT && format.quoting() == null);
     endsLinesAtBreak = CsvRecord.LINE_BREAKS.matchesAllOf(format.lineDelimiter());
+    hasControlDelimiter =
+        CharMatcher.javaIsoControl()
+            .and(CharMatcher.noneOf("\t\r\n"))
+            .matchesAnyOf(format.lineDelimiter());
   }
 
   void readRows() throws IOException {
     while (lines.readLine()) {
       readRecord();
+      record.releaseRecord();
     }
     if (recordCount == 0) {
       header.checkSkippedLines();
@@ -159,12 +165,14 @@ final class CsvRowReader {
   /**
    * With a wrong line delimiter, a record of several fields either has too many values, or is one
    * row beside a part of its line break. A record of one field can be any number of rows. Another
-   * delimiter than a line break is credible once it has occurred.
+   * delimiter than a line break is credible once it has occurred. A control character is chosen
+   * because values have line breaks, and connectors send none in a batch of one row.
    */
   private void checkLineBreaks() throws InvalidRowException {
     if ((endsLinesAtBreak || lines.lacksDelimiter())
-        && (record.hasOuterLineBreak()
-            || (record.getValueCount() == 1 && record.hasUnquotedLineBreak()))) {
+        && (record.getValueCount() == 1
+            ? record.hasOuterLineBreak() || record.hasUnquotedLineBreak()
+            : record.hasOuterLineBreak() && !hasControlDelimiter)) {
       throw new InvalidRowException(
           "the row has CR or LF outside quotes; %s, or quote the value with the header enclose"
               .formatted(record.suggestLineDelimiter()));

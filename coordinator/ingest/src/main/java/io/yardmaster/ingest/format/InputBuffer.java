@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A padded window on a stream. The unread bytes are those from {@link #position} to the limit. */
 class InputBuffer {
   private static final int INITIAL_CAPACITY = 1024;
-  private static final int STREAMING_CAPACITY = 64 * 1024;
+  static final int STREAMING_CAPACITY = 64 * 1024;
   private static final byte[] NO_BYTES = new byte[Words.PADDING_BYTES];
 
   byte[] bytes = NO_BYTES;
@@ -30,19 +30,23 @@ class InputBuffer {
     input = null;
   }
 
+  final void dropInput() {
+    setContent(NO_BYTES, 0, 0);
+  }
+
   /** Reads more bytes, which may move the unread ones. Returns false at the end of the input. */
   final boolean fillBuffer() throws IOException {
     if (input == null) {
       return false;
     }
     int capacity = bytes.length - Words.PADDING_BYTES;
-    if (limit == capacity) {
+    // The read may wait for minutes, during which the load has no reservation for an earlier row.
+    int neededCapacity = Math.max(STREAMING_CAPACITY, 2 * Integer.highestOneBit(limit - position));
+    if (capacity > neededCapacity) {
+      moveUnreadBytes(new byte[neededCapacity + Words.PADDING_BYTES]);
+    } else if (limit == capacity) {
       boolean grows = position == 0 || capacity < STREAMING_CAPACITY;
-      byte[] destination = grows ? new byte[2 * capacity + Words.PADDING_BYTES] : bytes;
-      System.arraycopy(bytes, position, destination, 0, limit - position);
-      bytes = destination;
-      limit -= position;
-      position = 0;
+      moveUnreadBytes(grows ? new byte[2 * capacity + Words.PADDING_BYTES] : bytes);
     }
     int byteCount = input.read(bytes, limit, bytes.length - Words.PADDING_BYTES - limit);
     if (byteCount < 0) {
@@ -51,6 +55,13 @@ class InputBuffer {
     }
     limit += byteCount;
     return true;
+  }
+
+  private void moveUnreadBytes(byte[] destination) {
+    System.arraycopy(bytes, position, destination, 0, limit - position);
+    bytes = destination;
+    limit -= position;
+    position = 0;
   }
 
   /** Returns whether {@code byteCount} unread bytes exist, after reading them if necessary. */

@@ -3,9 +3,13 @@ package io.yardmaster.ingest.format;
 import com.google.common.base.CharMatcher;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * The fields that a load expects in each row.
@@ -45,23 +49,18 @@ public record InputFields(List<String> names, boolean explicit, List<Target> tar
     return names.size();
   }
 
-  /** Returns the index of the field that {@code name} spells, or -1 if none or several match. */
-  int findIndex(String name) {
-    String normalizedName = normalizeName(name);
-    int matchIndex = -1;
-    int matchCount = 0;
-    for (int i = 0; i < names.size(); i++) {
-      if (names.get(i).equalsIgnoreCase(name)) {
-        return i;
-      }
+  /** Returns a function to the index of the field that a name spells, or -1 unless one matches. */
+  ToIntFunction<String> createNameIndex() {
+    Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Map<String, Integer> indexesByNormalizedName = new HashMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      indexesByName.putIfAbsent(names.get(index), index);
+      indexesByNormalizedName.merge(normalizeName(names.get(index)), index, (_, _) -> -1);
     }
-    for (int i = 0; i < names.size(); i++) {
-      if (normalizeName(names.get(i)).equals(normalizedName)) {
-        matchIndex = i;
-        matchCount++;
-      }
-    }
-    return matchCount == 1 ? matchIndex : -1;
+    return name ->
+        indexesByName.containsKey(name)
+            ? indexesByName.get(name)
+            : indexesByNormalizedName.getOrDefault(normalizeName(name), -1);
   }
 
   /** Makes {@code Shipment ID}, {@code shipmentId} and {@code shipment_id} equal. */

@@ -93,6 +93,11 @@ final class JsonFieldExtractor {
     return row;
   }
 
+  /** Drops the text of the last row. */
+  void releaseRow() {
+    row.text.releaseText();
+  }
+
   /** Returns the fields of the last row, for the error log. */
   String describeRow() {
     return IntStream.range(0, fields.getCount())
@@ -259,8 +264,11 @@ final class JsonFieldExtractor {
    */
   boolean readDeleteMarker(JsonScanner scanner) throws IOException {
     markerText.length = 0;
-    return scanner.readValue(markerText) == Cells.JSON_TRUE
-        || InputFields.marksDeletion(markerText.decodeFrom(0));
+    boolean deletesRow =
+        scanner.readValue(markerText) == Cells.JSON_TRUE
+            || InputFields.marksDeletion(markerText.decodeFrom(0));
+    markerText.releaseText();
+    return deletesRow;
   }
 
   /**

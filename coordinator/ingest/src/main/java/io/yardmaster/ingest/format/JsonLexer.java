@@ -22,6 +22,9 @@ abstract class JsonLexer extends InputBuffer {
   /** An output that is emptied instead of exceeding the row limit. */
   final TextBuffer discarded = new TextBuffer();
 
+  /** Where the current value starts in its output, which may have earlier values in two forms. */
+  int valueOffset;
+
   /** Whether the last string had an escape sequence. */
   boolean hasEscape;
 
@@ -126,7 +129,7 @@ abstract class JsonLexer extends InputBuffer {
   final void limitLength(TextBuffer output) throws JsonSyntaxException {
     if (output.equals(discarded)) {
       output.length = 0;
-    } else if (output.length > TextRow.MAX_BYTES) {
+    } else if (output.length - valueOffset > TextRow.MAX_BYTES) {
       throw JsonSyntaxException.createRowLimitError();
     }
   }

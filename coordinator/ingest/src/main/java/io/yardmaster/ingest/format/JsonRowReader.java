@@ -54,6 +54,7 @@ final class JsonRowReader {
         lines = new LineReader(input, lineDelimiter);
         while (lines.readLinePrefix()) {
           readLine(lines);
+          scanner.releaseInput();
         }
       }
     } catch (JsonSyntaxException e) {
@@ -164,6 +165,8 @@ final class JsonRowReader {
     } catch (InvalidRowException e) {
       checkRestOfLine();
       consumer.rejectRow(lineNumber, e.getReason(), extractor.describeRow());
+    } finally {
+      extractor.releaseRow();
     }
   }
 

@@ -36,6 +36,13 @@ final class JsonScanner extends JsonLexer {
     depth = 0;
   }
 
+  /** Drops the input, and the arrays that it has grown. */
+  void releaseInput() {
+    dropInput();
+    discarded.releaseText();
+    keyText.releaseText();
+  }
+
   /** Returns the line of the byte that {@link #peekToken} has returned. */
   long getLineNumber() {
     return lineNumber;
@@ -89,6 +96,7 @@ final class JsonScanner extends JsonLexer {
   /** Consumes a key and its colon. The result is valid until the next call. */
   TextBuffer readKey() throws IOException {
     keyText.length = 0;
+    valueOffset = 0;
     copyKey(keyText);
     return keyText;
   }
@@ -127,6 +135,7 @@ final class JsonScanner extends JsonLexer {
    */
   int readValue(TextBuffer output) throws IOException {
     hasUnpairedSurrogate = false;
+    valueOffset = output.length;
     int first = peekToken();
     if (first == '"') {
       readString(output);

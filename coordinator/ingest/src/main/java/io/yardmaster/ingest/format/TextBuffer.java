@@ -46,6 +46,14 @@ final class TextBuffer {
     length += byteCount;
   }
 
+  /** Removes the text, and drops the array if a long row has grown it. */
+  void releaseText() {
+    length = 0;
+    if (bytes.length > InputBuffer.STREAMING_CAPACITY) {
+      bytes = new byte[2 * Words.PADDING_BYTES];
+    }
+  }
+
   /** Returns the text from {@code offset} on. */
   String decodeFrom(int offset) {
     return new String(bytes, offset, length - offset, UTF_8);

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
  * Converts the blocks of one load, and passes them on in input order on the load's own thread. Once
  * a load has proved large, workers convert its blocks while that thread reads the next ones.
  *
- * <p>Expressions stay on the load's thread. Their time has no bound in the size of a block, and only
- * there does the load's {@code RequestControl} pause or stop them.
+ * <p>Expressions stay on the load's thread. Their time has no bound in the size of a block, and
+ * only there does the load's {@code RequestControl} pause or stop them.
  */
 final class BlockPipeline {
   private record PendingBlock(EvaluatedBlock evaluated, CompletableFuture<Batch> columns) {}

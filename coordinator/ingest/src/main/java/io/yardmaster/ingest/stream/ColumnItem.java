@@ -22,7 +22,8 @@ record ColumnItem(String name, @Nullable String expression) {
   static @Nullable List<ColumnItem> parseList(String text) {
     List<ColumnItem> items = new ArrayList<>();
     List<String> itemTexts = splitAtTopLevelCommas(text);
-    HeaderReader.checkLimit("The number of items in the header columns", itemTexts.size(), MAX_COUNT);
+    HeaderReader.checkLimit(
+        "The number of items in the header columns", itemTexts.size(), MAX_COUNT);
     for (String itemText : itemTexts) {
       Matcher item = ITEM.matcher(itemText.strip());
       if (!item.matches()) {

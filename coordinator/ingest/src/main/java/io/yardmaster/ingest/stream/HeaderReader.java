@@ -158,7 +158,8 @@ public final class HeaderReader {
   static void checkLimit(String subject, long value, int limit) {
     if (value > limit) {
       throw new YardmasterException(
-          ErrorCode.LIMIT_EXCEEDED, "%s is %d, which exceeds limit=%d".formatted(subject, value, limit));
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s is %d, which exceeds limit=%d".formatted(subject, value, limit));
     }
   }
 

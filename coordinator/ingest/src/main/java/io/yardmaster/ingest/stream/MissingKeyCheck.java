@@ -39,7 +39,9 @@ final class MissingKeyCheck {
             .filter(field -> defaults.getText(field) == null)
             .toList();
     isWholeKey = keyFields.size() == mapping.getTable().definition().getKeyColumnCount();
-    absentFields = new IntArrayList(keyFields);
+    // Paths select some keys on purpose, so the others cannot suggest a missing part of the key.
+    boolean hasPaths = format instanceof InputFormat.Json json && !json.paths().isEmpty();
+    absentFields = new IntArrayList(hasPaths ? List.of() : keyFields);
   }
 
   /** Returns the fields of the key if {@code row} lacks all of them and each becomes NULL. */

@@ -30,7 +30,6 @@ final class RowBatcher implements RowConsumer {
   /** Whether a delete marker can follow its row, so that a full block waits for the next row. */
   private final boolean mayHaveTrailingMarker;
 
-  private final List<byte @Nullable []> variantValues = new ArrayList<>();
   private ColumnMapping mapping;
   private FieldDefaults defaults;
   private InputBlock block;
@@ -104,7 +103,8 @@ final class RowBatcher implements RowConsumer {
         return;
       }
     }
-    variantValues.clear();
+    List<byte @Nullable []> variantValues =
+        mapping.getFieldVariants().isEmpty() ? List.of() : new ArrayList<>();
     for (int index = 0; index < mapping.getFieldVariants().size(); index++) {
       ColumnMapping.FieldVariant variant = mapping.getFieldVariants().get(index);
       int field = variant.fieldIndex();

@@ -60,6 +60,8 @@ class InputFormatTest {
         arguments(COMMAS + " trim_double_quotes:true", "1,\"a\"", "1|a"),
         arguments(COMMAS + " trim_double_quotes:false", "1,\"a\"", "1|\"a\""),
         arguments(NAMED + " skip_lines:1", "Title\n\"Note\", ID\na,1", "1|a"),
+        arguments(QUOTED + " line_delimiter:\\r\\n skip_lines:1", "\"a\nb\",c\r\n1,a\r\n", "1|a"),
+        arguments(COMMAS + " line_delimiter:\\x02", "1,a\n", "1|a\n"),
         arguments(NAMED + "_and_types", "id\nint\n1", "1|missing"),
         arguments(JSON, "{\"ID\":1,\"other\":[2]}\n{\n\"id\":2,\"note\":null}", "1|missing 2|null"),
         arguments(
@@ -155,6 +157,8 @@ class InputFormatTest {
         arguments(2, COMMAS + crlf + " skip_lines:1", "id,note\n1,a\n2,b\n"),
         arguments(2, COMMAS + " skip_lines:1", "id,note|1,a|2,b"),
         arguments(2, COMMAS + " line_delimiter:| skip_lines:1", "id,note\n1,a\n"),
+        arguments(2, QUOTED + crlf + " skip_lines:1", "\"id\",note\n1,a\n"),
+        arguments(1, "line_delimiter:\\x02", "IE1\nIE2"),
         arguments(2, COMMAS + crlf, "1,a\n"),
         arguments(2, COMMAS + " line_delimiter:|", "1,a\n"),
         arguments(2, COMMAS + " line_delimiter:\\r", "1,a\r\n2,b"),
@@ -195,6 +199,17 @@ class InputFormatTest {
 
     assertThatThrownBy(() -> readRows(headers, "id;note\n1;a".getBytes(UTF_8), fields))
         .hasMessageContaining("column_separator");
+  }
+
+  @Test
+  void countsStringsOfJsonColumnsOnceTowardsRowLimit() throws IOException {
+    InputFields fields =
+        new InputFields(
+            List.of("a", "b", "c", "d"), true, Collections.nCopies(4, Target.JSON_COLUMN));
+    String value = "\"é" + "x".repeat(900_000) + "é\"";
+    String body = "{\"a\":%1$s,\"b\":%1$s,\"c\":%1$s,\"d\":%1$s}".formatted(value);
+
+    assertThat(readRows(JSON, body.getBytes(UTF_8), fields)).hasSize(2 * value.length() + 1);
   }
 
   @Test

@@ -24,9 +24,12 @@ class LongHeaderTest {
   void acceptsPathAndExpressionForEachColumnOfWidestTable() {
     Map<String, String> headers =
         Map.of(
-            "format", "json",
-            "columns", listColumns("source_column_%1$d,column_%1$d=trim(source_column_%1$d)"),
-            "jsonpaths", "[" + listColumns("\"$.payload.after.stops[0].column_%d\"") + "]");
+            "format",
+            "json",
+            "columns",
+            listColumns("source_column_%1$d,column_%1$d=trim(source_column_%1$d)"),
+            "jsonpaths",
+            "[" + listColumns("\"$.payload.after.stops[0].column_%d\"") + "]");
 
     assertThat(readOptions(headers).mapping().columns()).hasSize(4096);
   }

@@ -101,11 +101,25 @@ class IgnoredInputTest {
   }
 
   @Test
+  void skipsHeaderOfPivotTable() {
+    database.executeSql(
+        "CREATE TABLE $db.t (k VARCHAR(9), a INT, b INT) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    String body = "Country,2023,2024\nie,5,7\n";
+
+    database.loadRows("t", body, "skip_lines:1");
+    database.loadRows("t", body, "format:csv_with_names", "columns:k,a,b");
+    database.assertLoadFails("lower skip_lines", "t", body, "skip_lines:2");
+
+    assertThat(database.executeSql("SELECT sum(a) FROM $db.t")).containsExactly("[10]");
+  }
+
+  @Test
   void readsHeadersThatAreSpelledWithHyphens() {
     createTable("v", "UNIQUE");
     database.loadRows("t", "1,5\n2,6");
 
     database.loadRows("t", "2,0", "merge-type:DELETE");
+    database.loadRows("t", "1", "columns:k", "partial-columns:true");
     database.loadRows("t", "3,7", "two-phase-commit:true", "two_phase_commit:true", "label:later");
     database.assertLoadFails(
         "merge_type has the values", "t", "1,0", "merge-type:DELETE", "merge_type:APPEND");

@@ -79,7 +79,8 @@ final class LoadDatabase {
     return sendLoadAroundActions(
         table,
         bodyParts,
-        Lists.<List<String>, Runnable>transform(statements, list -> () -> list.forEach(this::executeSql)),
+        Lists.<List<String>, Runnable>transform(
+            statements, list -> () -> list.forEach(this::executeSql)),
         headers);
   }
 

@@ -74,6 +74,16 @@ class MissingKeyTest {
     assertSuccess(client.sendStreamLoad(database, "stops", JSON_HEADERS, rows + "{\"id\":3}"));
   }
 
+  @Test
+  void acceptsRowsThatAllOmitPartOfTheKeyWithPaths() {
+    client.executeSql(
+        "CREATE TABLE %s.lanes (id INT, hub VARCHAR(8)) UNIQUE KEY (id, hub) DISTRIBUTED BY HASH (id) BUCKETS 1"
+            .formatted(database));
+    String rows = "{\"id\":1,\"trace\":7}{\"id\":2,\"trace\":8}";
+
+    assertSuccess(client.sendStreamLoad(database, "lanes", JSON_PATH_HEADERS, rows));
+  }
+
   private JsonNode sendLoad(Map<String, String> headers, String body) {
     return client.sendStreamLoad(database, "parcels", headers, body.replace('\'', '"'));
   }

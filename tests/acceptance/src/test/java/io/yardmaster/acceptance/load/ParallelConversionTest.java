@@ -20,12 +20,19 @@ class ParallelConversionTest {
   void stopsExpressionAtTimeout() {
     database.executeSql("CREATE TABLE $db.t (k INT, v BIGINT) DISTRIBUTED BY HASH(k) BUCKETS 1");
     String searches =
-        IntStream.rangeClosed(1, 400).mapToObj("locate(y,x,%d)"::formatted).collect(joining(",", "length(concat(", "))"));
+        IntStream.rangeClosed(1, 400)
+            .mapToObj("locate(y,x,%d)"::formatted)
+            .collect(joining(",", "length(concat(", "))"));
     String cheapRows = ("1,,," + "z".repeat(100_000) + "\n").repeat(100);
     String costlyRows = ("1," + "a".repeat(100_000) + "," + "a".repeat(50_000) + "b,\n").repeat(4);
 
     JsonNode reply =
-        database.sendLoad("t", cheapRows + costlyRows, "columns:k,x,y,z,v=" + searches, "strict_mode:false", "timeout:5");
+        database.sendLoad(
+            "t",
+            cheapRows + costlyRows,
+            "columns:k,x,y,z,v=" + searches,
+            "strict_mode:false",
+            "timeout:5");
 
     assertThat(reply.path("Message").asText()).as("%s", reply).contains("timeout");
     assertThat(reply.path("LoadTimeMs").asLong()).isLessThan(60_000);
