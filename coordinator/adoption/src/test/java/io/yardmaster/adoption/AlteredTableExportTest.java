@@ -2,11 +2,14 @@ package io.yardmaster.adoption;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,7 +18,6 @@ import org.junit.jupiter.api.Test;
 class AlteredTableExportTest {
   private static final String ADD_COLUMN =
       "ALTER TABLE freight.daily ADD COLUMN loaded DATETIME(6) DEFAULT CURRENT_TIMESTAMP";
-  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 4";
 
   @Test
   void keepsTemporaryPartitionAndTimeOfAddedColumn() throws IOException {
@@ -71,9 +73,9 @@ class AlteredTableExportTest {
                 .setCoordinatorCount(1)
                 .setNodeCount(3))) {
       fixture.adoptTier();
+      raiseFeatureLevel(fixture);
       List.of(
               "ALTER SYSTEM FINALIZE CUTOVER",
-              RAISE_LEVEL,
               "CREATE TABLE freight.totals (id INT, total BIGINT SUM, price DECIMAL(38, 2) SUM) AGGREGATE KEY(id) PARTITION BY RANGE(id) (PARTITION large VALUES LESS THAN (2), PARTITION small VALUES LESS THAN (3)) DISTRIBUTED BY HASH(id) BUCKETS 1",
               "INSERT INTO freight.totals VALUES (1, %d, 1), (2, 5, 1)".formatted(Long.MAX_VALUE),
               "ALTER TABLE freight.totals ADD TEMPORARY PARTITION fix VALUES [(2), (3))",
@@ -89,7 +91,7 @@ class AlteredTableExportTest {
         CutOverFixture.assertRefused(
             fixture.runCommand(command + " --manifest " + manifestFile), "needs feature level 4");
       }
-      executeSql(fixture, RAISE_LEVEL);
+      raiseFeatureLevel(fixture);
       fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
 
       // A manifest has no bounds of the stored sums.
@@ -103,6 +105,15 @@ class AlteredTableExportTest {
       assertThat(executeSql(fixture, "SELECT total FROM freight.totals TEMPORARY PARTITION (fix)"))
           .containsExactly(Map.of("total", "7"));
     }
+  }
+
+  /** A master that has just begun its term refuses until it has each coordinator's heartbeat. */
+  private static void raiseFeatureLevel(CutOverFixture fixture) {
+    Polling.requireWithin(
+        Duration.ofMinutes(1),
+        "feature level 4",
+        () ->
+            catchThrowable(() -> executeSql(fixture, "ALTER SYSTEM SET FEATURE LEVEL 4")) == null);
   }
 
   @CanIgnoreReturnValue
