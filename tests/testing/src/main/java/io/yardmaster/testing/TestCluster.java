@@ -68,6 +68,11 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
+    /** Keeps a slow advance of a cache entry, as on a busy machine, from making its query scan. */
+    public Builder disableCacheLagLimit() {
+      return putCoordinatorSetting("query_result_cache_max_lag", "10m");
+    }
+
     public Builder putNodeSetting(String name, String value) {
       nodeSettings.put(name, value);
       return this;
@@ -118,7 +123,7 @@ public final class TestCluster implements AutoCloseable {
   private static final class SharedHolder {
     // Tests count replicas, and a move adds one for a moment.
     static final TestCluster INSTANCE =
-        builder().putCoordinatorSetting("max_concurrent_moves", "0").start();
+        builder().putCoordinatorSetting("max_concurrent_moves", "0").disableCacheLagLimit().start();
 
     static {
       Runtime.getRuntime().addShutdownHook(new Thread(INSTANCE::close));

@@ -33,9 +33,6 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
-  /** Queries scan while an entry lags by more than this, and by more than their scan costs. */
-  private static final long MIN_TOLERATED_LAG_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
@@ -252,7 +249,7 @@ public final class CacheReader implements AutoCloseable {
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
     if (!state.isDone() && entry.isMaintained() && !entry.isBuilding()) {
-      long toleratedNanos = Math.max(MIN_TOLERATED_LAG_NANOS, tablets.estimateScanNanos());
+      long toleratedNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
       state = limitWait(state, toleratedNanos - entry.getLagNanos());
     }
     if (!state.isDone()) {

@@ -3,6 +3,7 @@ package io.yardmaster.resultcache.store;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /**
@@ -10,6 +11,7 @@ import java.util.concurrent.Executor;
  *
  * @param mergeMemory for builds and compactions. They need ten times the size of their result for a
  *     moment, which must not evict entries.
+ * @param maxLag see {@link ResultCache#MAX_LAG}
  * @param executor runs the short tasks for which a query waits
  */
 record EntryServices(
@@ -18,5 +20,6 @@ record EntryServices(
     Budget mergeMemory,
     DeltaSource deltas,
     StateAdvancer advancer,
+    Duration maxLag,
     Executor executor,
     CacheMetrics metrics) {}

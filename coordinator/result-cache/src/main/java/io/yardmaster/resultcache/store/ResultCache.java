@@ -27,6 +27,11 @@ public final class ResultCache {
           100_000,
           0,
           "How many rows a coordinator scans on average, to compare cached results with fresh ones. 0 turns that off.");
+  public static final Setting<Duration> MAX_LAG =
+      Setting.ofDuration(
+          "query_result_cache_max_lag",
+          "1s",
+          "Queries scan while a cached result lags behind the loads by more than this, and by more than their scan costs.");
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
 
@@ -56,6 +61,7 @@ public final class ResultCache {
             admission.getMemory(MemoryShare.CACHE_MERGES),
             environment.deltas(),
             new StateAdvancer(admission),
+            environment.settings().get(MAX_LAG),
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);

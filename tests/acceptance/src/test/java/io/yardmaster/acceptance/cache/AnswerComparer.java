@@ -20,9 +20,6 @@ import java.util.regex.Pattern;
 
 /** Compares each coordinator's answer with that of a session which bypasses the cache. */
 final class AnswerComparer implements AutoCloseable {
-  /** EXPLAIN ANALYZE precedes the comparisons of one in this many queries. */
-  private static final int SAMPLE_INTERVAL = 11;
-
   private static final Pattern OTHER_SOURCE =
       Pattern.compile("cache=incremental[^\\n]*(scanned|built|singleVersion)Partitions=");
 
@@ -64,17 +61,18 @@ final class AnswerComparer implements AutoCloseable {
     }
   }
 
+  /** Counts where each coordinator takes the answer to {@code sql} from. */
+  void sampleSources(String sql) {
+    cachedSessions.forEach(session -> sampleSource(session, sql));
+  }
+
   /** Requires that no write is in progress. */
   void compareAnswers(List<String> queries) {
-    for (int index = 0; index < queries.size(); index++) {
-      String sql = queries.get(index);
+    for (String sql : queries) {
       Multiset<String> expected = readRows(scanSession, sql);
       boolean isEmpty = expected.stream().allMatch(AGGREGATES_OF_NO_ROWS.asMatchPredicate());
       counters.answerHashes.add(expected.hashCode());
       for (Connection session : cachedSessions) {
-        if (index % SAMPLE_INTERVAL == SAMPLE_INTERVAL / 2) {
-          sampleSource(session, sql);
-        }
         Multiset<String> actual = readRows(session, sql);
         if (!actual.equals(expected)) {
           fail(

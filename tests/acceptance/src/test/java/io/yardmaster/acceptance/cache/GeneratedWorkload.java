@@ -11,11 +11,14 @@ import io.yardmaster.cli.cluster.Member;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Generated tables, with the writes, DDL and panels that one seed determines. */
 final class GeneratedWorkload {
@@ -89,32 +92,42 @@ final class GeneratedWorkload {
     runConcurrently(tasks);
   }
 
-  /** Scans {@code queryCount} queries, and compares each with the answer of every coordinator. */
+  /**
+   * Scans {@code queryCount} queries, and compares each with the answer of every coordinator. The
+   * first query of each panel is sampled before any could build an entry, so a maintained sample
+   * comes from an entry that has advanced over the last writes.
+   */
   void compareAnswers(int queryCount, AnswerComparer.Counters counters) {
     List<String> queries = new ArrayList<>();
+    Map<Panel, String> firstQueries = new LinkedHashMap<>();
     while (queries.size() < queryCount) {
-      queries.add(chooseFrom(panels).generateSql(random));
+      Panel panel = chooseFrom(panels);
+      queries.add(panel.generateSql(random));
+      firstQueries.putIfAbsent(panel, queries.getLast());
     }
+    runComparer(coordinators.getFirst(), "UTC", counters, comparer -> firstQueries.values().forEach(comparer::sampleSources));
+
     List<Runnable> tasks = new ArrayList<>();
     for (List<String> threadQueries :
         Lists.partition(queries, Math.ceilDiv(queryCount, THREAD_COUNT))) {
       Member scanningCoordinator = chooseFrom(coordinators);
       String timeZone = tasks.size() % 2 == 0 ? "UTC" : "America/New_York";
       tasks.add(
-          () -> {
-            try (var comparer =
-                new AnswerComparer(coordinators, scanningCoordinator, timeZone, counters)) {
-              comparer.compareAnswers(threadQueries);
-            } catch (SQLException e) {
-              throw new IllegalStateException("Cannot open or close a session", e);
-            }
-          });
+          () -> runComparer(scanningCoordinator, timeZone, counters, comparer -> comparer.compareAnswers(threadQueries)));
     }
     runConcurrently(tasks);
   }
 
   <T> T chooseFrom(List<T> options) {
     return options.get(random.nextInt(options.size()));
+  }
+
+  private void runComparer(Member scanningCoordinator, String timeZone, AnswerComparer.Counters counters, Consumer<AnswerComparer> action) {
+    try (var comparer = new AnswerComparer(coordinators, scanningCoordinator, timeZone, counters)) {
+      action.accept(comparer);
+    } catch (SQLException e) {
+      throw new IllegalStateException("Cannot open or close a session", e);
+    }
   }
 
   private TableWriter createWriter(GeneratedTable table, List<Member> runningCoordinators) {
