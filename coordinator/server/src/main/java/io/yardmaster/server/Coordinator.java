@@ -84,7 +84,8 @@ public final class Coordinator implements AutoCloseable {
               AdmissionSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
-              List.<Setting<?>>of(ReplicaCheck.INTERVAL, ResultCache.VERIFIED_ROWS_PER_SECOND, ResultCache.MAX_LAG),
+              List.<Setting<?>>of(
+                  ReplicaCheck.INTERVAL, ResultCache.VERIFIED_ROWS_PER_SECOND, ResultCache.MAX_LAG),
               QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();

@@ -108,6 +108,23 @@ class CacheCostTest {
   }
 
   @Test
+  void scansIfTheAdvanceAfterAnAwaitedBuildLags() {
+    runPanelOfNextHub();
+    fixture.nodes.setBehaviorOfAll(FakeStorageNodes.Behavior.SLOW);
+    fixture.deltas.setMode(FakeDeltaSource.Mode.STALLED);
+    var buildingQuery = fixture.startReader(fixture.openResult(createPanelOfNextHub()));
+    warehouse.loadRandomRows(events, 5, random);
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    int tabletCount = runPanelOfNextHub();
+
+    assertThat(buildingQuery).isCompleted();
+    assertThat(tabletCount).as("one build and one scan").isEqualTo(2 * TABLET_COUNT);
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
+  }
+
+  @Test
   void servesThePagesOfAListFromOneEntry() {
     List<PlanNode.Sort.Key> keys =
         IntStream.range(0, 4)
@@ -174,7 +191,11 @@ class CacheCostTest {
 
   @CanIgnoreReturnValue
   private int runPanelOfNextHub() {
-    return runPlan(sumWeights(scanTable(events, compareColumn(HUB, "equal", nextHub++)), DAY));
+    return runPlan(createPanelOfNextHub());
+  }
+
+  private LogicalPlan createPanelOfNextHub() {
+    return sumWeights(scanTable(events, compareColumn(HUB, "equal", nextHub++)), DAY);
   }
 
   /** Checks the answer, and returns the tablets that the query and its builds have scanned. */

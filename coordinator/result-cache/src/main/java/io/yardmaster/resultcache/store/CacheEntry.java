@@ -167,6 +167,13 @@ final class CacheEntry {
     return !versions.isEmpty() && reservedBytes == 0;
   }
 
+  /** Returns a future that completes once the running build, if there is one, has ended. */
+  synchronized CompletableFuture<?> awaitBuild() {
+    return isBuilding()
+        ? requireNonNull(versions.firstEntry()).getValue().state
+        : CompletableFuture.allOf();
+  }
+
   /** Returns for how long the oldest unfinished advance has been running since the build. */
   synchronized long getLagNanos() {
     for (Version version : versions.values()) {

@@ -248,9 +248,10 @@ public final class CacheReader implements AutoCloseable {
     CostAccount account = entry.getAccount();
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
-    if (!state.isDone() && entry.isMaintained() && !entry.isBuilding()) {
-      long toleratedNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
-      state = limitWait(state, toleratedNanos - entry.getLagNanos());
+    if (!state.isDone() && entry.isMaintained()) {
+      state =
+          limitLag(
+              state, entry, Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos()));
     }
     if (!state.isDone()) {
       account.beginWait(savedNanos);
@@ -260,18 +261,26 @@ public final class CacheReader implements AutoCloseable {
     return state;
   }
 
-  /** Returns a copy of {@code state} that is empty after the timeout. The advance continues. */
-  private CompletableFuture<Optional<EntryState>> limitWait(
-      CompletableFuture<Optional<EntryState>> state, long timeoutNanos) {
-    if (timeoutNanos <= 0) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
+  /**
+   * Returns a copy of {@code state} that is empty once the entry lags by {@code maxLagNanos}. The
+   * advance continues. The time of a running build is no lag.
+   */
+  private CompletableFuture<Optional<EntryState>> limitLag(
+      CompletableFuture<Optional<EntryState>> state, CacheEntry entry, long maxLagNanos) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
+    var _ = entry.awaitBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
+    return copy;
+  }
+
+  private void expireAfter(CompletableFuture<Optional<EntryState>> state, long timeoutNanos) {
+    if (timeoutNanos <= 0) {
+      state.complete(Optional.empty());
+      return;
+    }
     EventLoop.Cancellable timer =
         services
             .clock()
-            .schedule(Duration.ofNanos(timeoutNanos), () -> copy.complete(Optional.empty()));
-    var _ = copy.thenRun(timer::cancel);
-    return copy;
+            .schedule(Duration.ofNanos(timeoutNanos), () -> state.complete(Optional.empty()));
+    var _ = state.thenRun(timer::cancel);
   }
 }

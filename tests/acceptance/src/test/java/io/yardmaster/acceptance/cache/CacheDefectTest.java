@@ -35,7 +35,12 @@ class CacheDefectTest {
 
   @BeforeAll
   static void startCluster() {
-    testCluster = TestCluster.builder().setCoordinatorCount(1).setNodeCount(NODE_COUNT).disableCacheLagLimit().start();
+    testCluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(NODE_COUNT)
+            .disableCacheLagLimit()
+            .start();
     Member member = testCluster.getCluster().getCoordinators().getFirst();
     testCluster.getCluster().getProcess(member).kill();
     coordinator =

@@ -68,7 +68,11 @@ class CacheDifferentialTest {
 
   private void startCluster(TestCluster.Builder builder) {
     testCluster =
-        builder.setNodeCount(3).putCoordinatorSetting("tablet_version_counters", "false").disableCacheLagLimit().start();
+        builder
+            .setNodeCount(3)
+            .putCoordinatorSetting("tablet_version_counters", "false")
+            .disableCacheLagLimit()
+            .start();
     cluster = testCluster.getCluster();
   }
 
@@ -149,7 +153,9 @@ class CacheDifferentialTest {
 
   private static void assertNoFailedVerification(Member coordinator) {
     MetricsPage page = MetricsPage.fetch(coordinator.client(), Duration.ofMinutes(1)).orElseThrow();
-    assertThat(page.sumValues("yardmaster_query_result_cache_verifications_total", "result=\"different\""))
+    assertThat(
+            page.sumValues(
+                "yardmaster_query_result_cache_verifications_total", "result=\"different\""))
         .as("failed verifications")
         .isZero();
   }

@@ -105,7 +105,11 @@ final class GeneratedWorkload {
       queries.add(panel.generateSql(random));
       firstQueries.putIfAbsent(panel, queries.getLast());
     }
-    runComparer(coordinators.getFirst(), "UTC", counters, comparer -> firstQueries.values().forEach(comparer::sampleSources));
+    runComparer(
+        coordinators.getFirst(),
+        "UTC",
+        counters,
+        comparer -> firstQueries.values().forEach(comparer::sampleSources));
 
     List<Runnable> tasks = new ArrayList<>();
     for (List<String> threadQueries :
@@ -113,7 +117,12 @@ final class GeneratedWorkload {
       Member scanningCoordinator = chooseFrom(coordinators);
       String timeZone = tasks.size() % 2 == 0 ? "UTC" : "America/New_York";
       tasks.add(
-          () -> runComparer(scanningCoordinator, timeZone, counters, comparer -> comparer.compareAnswers(threadQueries)));
+          () ->
+              runComparer(
+                  scanningCoordinator,
+                  timeZone,
+                  counters,
+                  comparer -> comparer.compareAnswers(threadQueries)));
     }
     runConcurrently(tasks);
   }
@@ -122,7 +131,11 @@ final class GeneratedWorkload {
     return options.get(random.nextInt(options.size()));
   }
 
-  private void runComparer(Member scanningCoordinator, String timeZone, AnswerComparer.Counters counters, Consumer<AnswerComparer> action) {
+  private void runComparer(
+      Member scanningCoordinator,
+      String timeZone,
+      AnswerComparer.Counters counters,
+      Consumer<AnswerComparer> action) {
     try (var comparer = new AnswerComparer(coordinators, scanningCoordinator, timeZone, counters)) {
       action.accept(comparer);
     } catch (SQLException e) {
