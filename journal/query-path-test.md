@@ -49,11 +49,11 @@ Reading found no cycle: a fragment that holds merge memory waits for no other pe
 |---|---|---|
 | Counters during the queries | 0.577; earlier 0.496 to 0.57 | Slow rounds lose advances. |
 | Counters over the whole round | 0.585, 0.562 | Rejected: it adds the copies of a restart's warm-up, which a faster machine makes more of. |
-| Each panel's first query after the writes, which only an advanced entry can answer | 0.611 in 72 s; 0.607 on two cores in 184 s | Chosen. The limit rose from 0.5 to 0.53, the same fraction of the usual value. |
+| Each panel's first query after the writes, which only an advanced entry can answer | 0.611 and 0.626; 0.607 on two cores, which took 2.5 times as long; 0.616 for the first 8 rounds of the long variant | Chosen. The limit rose from 0.5 to 0.53, the same fraction of the usual value. |
 
 The cost accounts should not drop a test's entries on a slow machine. Each charge is bounded by a count of rows, and by an estimate from those bounds the largest table that is upserted, in
 `CachedWritesTest`, uses half of the allowance of 0.5 s. The unit tests have a virtual clock. `QueryWarmUpTest` still needs one replayed query to end within the warm-up's 8 s.
 
 ## Not tried
 
-Replica moves and decommissioning under cached reads, observers, the long variant of `CacheDifferentialTest` with the new measure, and rates above 65,000 upserted rows a second.
+Replica moves and decommissioning under cached reads, observers, all 420 rounds of the long variant with the new measure, and rates above 65,000 upserted rows a second.
