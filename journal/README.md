@@ -73,6 +73,7 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Large groups, overlapping groups, and who groups](large-groups.md)
 - [Loads wait for memory](load-memory.md)
 - [From encoded rows to the replicas](write-window.md)
+- [Where production traffic spends its time](production-bottlenecks.md)
 
 ## SQL and queries
 
@@ -125,3 +126,5 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [A review of the checks that were changed after a failure](loosened-checks.md)
 - [Production traffic, and how to check it without its rows](production-traffic.md)
 - [Running the tests in parallel](parallel-tests.md)
+- Independent tests of [the write path](write-path-test.md), [load input](load-input-test.md), [the query path](query-path-test.md) and [jobs](jobs-test.md)
+- [Alternating runs against release 0.3.0](comparison-0.3.0.md)

@@ -47,6 +47,13 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Large groups](large-groups.md) | A partition's queue refuses a load only after it was parsed, and an owner decodes a forwarded load before it reserves memory for it. | No fix tried. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
 | [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No statement writes several tables yet. | none |
+| [Table swap](bugs/table-swap-loses-loads.md) | `REPLACE WITH TABLE` misses a load after a copy that stored no row, one before the last stage of a copy through a third table, and a later `TRUNCATE` or `DROP PARTITION`. It also refuses swaps that lose nothing, as after a catch-up copy. | Found by reading. The check compares only the times of loads. | none |
+| [Write path](write-path-test.md) | Nodes that pause in turn during a decommissioning stall a partition for over 5 s. It ends by itself, and loses nothing. | Reproduced. Probably majorities count replicas that lack an earlier version. | none |
+| [Overloaded nodes](bugs/group-write-collapse.md) | Loads can time out in the first 30 s of a sudden overload. Streams have no `GroupWindow`. | The window learns from finished groups. | none |
+| [Write path](write-path-test.md) | A stream can fail retryably if it has left out two nodes, or if its pins are unanswered during a move. While memory is short, a stalled partial update that deletes and rewrites a key fails as invalid. | Found by reading. | none |
+| [Production traffic](production-traffic.md) | Once, at a load average of 200, 200 small two-phase writers got "No master answered". | Not reproduced. | none |
+| [Load input](load-input-test.md) | Binding a load's expressions has no reservation, and ignores `timeout`. `greatest` of empty numeric fields stores `''` in a text column. A table of one field refuses a lone row with a line break. | No fix tried. | none |
+| [Commit record](commit-record.md) | Commits without a label are never purged. The second reading lists ten gaps for rewrites, indexes and Kafka. | No statement makes such commits yet. | none |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients are compared at their shown scale: `1.0 / 250000 > 1.0 / 500000` is false. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
 | [WRITES-26](bugs/writes-26.md) | Inside a function, an inner query or arithmetic that could exceed 38 digits, a quotient of large integers is a DOUBLE. | It is the documented type. `round` and `floor` of a fraction were not tried. | `storesRoundedIntegerQuotientExactly` |
@@ -62,6 +69,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | [Cache costs](cache-costs.md) | Past the upsert rate that maintenance can follow, cached panels are slower than scans. | The old rows are still read from the nodes. | none |
+| [CACHE-8](bugs/cache-8.md) | Only `query_timeout` limits the wait for a build, also after a gap. A query that times out during an advance drops the shared entry. | No fix tried. | none |
+| [SECURITY-4](bugs/security-4.md) | An unquoted secret, as in `SET s3_secret = word`, is logged. An error can quote a secret that was bound as a parameter. | Masking recognizes only strings in the text. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
 | **Nodes and repair** | | | |
@@ -69,6 +78,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
 | [Cloned rowsets](bugs/cloned-rowsets.md) | Until a moved replica of a young, busy tablet is compacted, loads with a version of their own get retryable refusals. With a `max_rowset_count` below 500, two such moves can stop all loads. | Promotions now wait, but no reply reveals the limit. Admission by a majority of the replicas was not tried. | `admitsUngroupedLoadBesideUncompactedClones`, `loadsContinueWhileMajorityIsDecommissioned` |
 | [RA8](bugs/ra8.md) | The background check compares no DOUBLE sums. | No fix tried: compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
+| [Jobs](jobs-test.md) | A node that answers heartbeats but no scan holds each step of the replica check for an hour. A failed check raises no alert. A coordinator with `replica_check_interval=0s` cancels the passes that it is assigned. `RESUME JOB` of a finished job is error 1213. | No fix tried. | none |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
 | [RC13](bugs/rc13.md) | Compaction takes the space that is left for loads. | Two policies failed; the frozen node decides. | `acceptsLoadsWhileLiveRowsFitTheDisk` |
@@ -84,5 +94,5 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit without a redo log regains no lost copy. | No call reads staged rows. | none; `PrecommitDurabilityTest` has the documented behavior |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | none |
 | [RE5](bugs/re5.md), [SQL-33](bugs/sql-33.md), [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md), [CLIENTS-7](bugs/clients-7.md) | DDL that ran below level 3 keeps its old effect on labels, views and column names; [upgrading](../docs/upgrading.md#what-older-data-lacks) lists it. | Old records replay to their old outcome. | The replay tests whose names end in `AtLevelTwo` |
-| [Table swap](bugs/table-swap-loses-loads.md) | At level 3, or for a copy that was loaded there, `REPLACE WITH TABLE` misses a load during the copy if none follows it. A copy through a file counts only from the load of that file. | Level 3 has no index of a table's first load. | none |
+| [Table swap](bugs/table-swap-loses-loads.md) | At level 3, or for a copy that was loaded there, `REPLACE WITH TABLE` misses a load during the copy if none follows it. Neither does a master of 0.3.0 check any swap. A copy through a file counts only from the load of that file. | Level 3 has no index of a table's first load. | none |
 | [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`; none for the range |
