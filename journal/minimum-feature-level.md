@@ -39,3 +39,5 @@ It passed with 0.1.0 and with 0.2.0, in 25 s each.
 
 The promise check's part `disks-level-2` became `disks-adopted`. Its first run failed, because it also expected a small pre-commit to survive the loss of all disks, and such a tier
 does not journal those. That load is removed from this part; the part `disks` has the same check.
+
+A second reader (a model) found that two checks had been deleted without a replacement, and restored them: a manifest above the cluster's level, and sums without a stored bound.
