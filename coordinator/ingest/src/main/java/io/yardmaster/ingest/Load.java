@@ -1,17 +1,10 @@
 package io.yardmaster.ingest;
 
-import static java.util.Objects.requireNonNull;
-
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.ingest.lookup.DeletedKeys;
-import io.yardmaster.ingest.lookup.KeyHashCollector;
 import io.yardmaster.ingest.lookup.KeyLookup;
-import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.lookup.ReadValidator;
-import io.yardmaster.ingest.lookup.RowSizeRule;
-import io.yardmaster.ingest.lookup.RowSizeTracker;
 import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.row.InputColumn;
 import io.yardmaster.ingest.row.PartitionRouter;
@@ -28,9 +21,9 @@ import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
-import io.yardmaster.metadata.proto.LoadKeys;
 import io.yardmaster.metadata.proto.LoadLabel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -53,17 +46,6 @@ public final class Load implements AutoCloseable {
 
   private static final int WIDENED_SLICE_ROW_COUNT = 64;
 
-  /** The runs beyond one for each tablet, from which a load is sorted. They take a few MiB. */
-  private static final int MAX_EXCESS_RUN_COUNT = 32_768;
-
-  private static final int MAX_PARTITION_COUNT_OF_SORTED_CHUNK = 2;
-
-  /** Even a chunk of one partition is worth sorting if it leaves more runs. */
-  private static final int MAX_RUN_COUNT_OF_SORTED_CHUNK = 64;
-
-  /** A chunk with more runs would fill the index of {@link SpilledRows} too soon. */
-  private static final int MAX_RUN_COUNT_FOR_TABLET_SORT = 4096;
-
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
   interface EndListener {
@@ -80,10 +62,7 @@ public final class Load implements AutoCloseable {
   private final EndListener endListener;
   private final long startNanos;
   private final LocalDateTime localStartTime;
-  private final Optional<NewKeyRule> newKeyRule;
-  private final Optional<DeletedKeys> deletedKeys;
-  private final Optional<KeyHashCollector> keyHashes;
-  private final RowSizeTracker rowSizeTracker;
+  private final LoadKeyChecks keyChecks;
 
   /** The options of this load if it commits outside a group. */
   private final CommitOptions ownCommitOptions;
@@ -92,11 +71,8 @@ public final class Load implements AutoCloseable {
   private RowConverter converter;
   private RowBuffer buffer;
   private long removedRowCount;
-  private long streamedRowCount;
   private long tabletCount;
-  private long runCount;
-  private @Nullable SpilledRows spilledRows;
-  private @Nullable ValidatingLoadWriter stream;
+  private @Nullable ChunkStream stream;
   private long prepareNanos;
   private boolean hasConcurrentArrivals;
   private boolean ended;
@@ -122,26 +98,12 @@ public final class Load implements AutoCloseable {
     startNanos = context.loop().nanoTime();
     buffer = new RowBuffer(converter.getSchema());
     localStartTime = LocalDateTime.ofInstant(converter.getStartTime(), request.timeZone());
-    // An UPDATE has read its keys already.
-    newKeyRule =
-        request.commitOptions().readVersions().isEmpty()
-            ? NewKeyRule.find(
-                request.table(),
-                converter.getSchema(),
-                localStartTime,
-                request.commitOptions().twoPhase())
-            : Optional.empty();
-    deletedKeys = newKeyRule.map(rule -> new DeletedKeys(rule, lookup.memory()));
-    rowSizeTracker = new RowSizeTracker(lookup.memory());
-    keyHashes =
-        KeyHashCollector.find(
-            request.table(),
-            converter.getSchema(),
-            newKeyRule.isPresent() && request.commitOptions().twoPhase());
+    keyChecks = new LoadKeyChecks(request, converter.getSchema(), localStartTime, lookup);
     ownCommitOptions =
         request
             .commitOptions()
-            .withKeysReadIndex(newKeyRule.isPresent() ? context.getImage().journalIndex() : 0);
+            .withKeysReadIndex(
+                keyChecks.findNewKeyRule().isPresent() ? context.getImage().journalIndex() : 0);
     memory.setRowHolder(new RowHolder());
   }
 
@@ -160,7 +122,7 @@ public final class Load implements AutoCloseable {
    * adding rows.
    */
   public void setReadValidator(ReadValidator validator) {
-    openStream().setReadValidator(validator);
+    openStream().getWriter().setReadValidator(validator);
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -228,27 +190,12 @@ public final class Load implements AutoCloseable {
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */
   public void appendConvertedRows(Batch rows, RowSelection selection) {
-    newKeyRule.ifPresent(
-        rule ->
-            lookup.rejectNewKeys(
-                rule, request.partitionNames(), rows, selection, createDeadline()));
-    RowSizeRule.find(request.table(), converter.getSchema())
-        .ifPresent(
-            rule ->
-                lookup.rejectOversizedRows(
-                    rule,
-                    rowSizeTracker,
-                    request.partitionNames(),
-                    rows,
-                    selection,
-                    createDeadline()));
+    keyChecks.rejectRows(converter.getSchema(), rows, selection, this::createDeadline);
     router.routeRows(rows, selection).forEach(this::bufferRows);
     removedRowCount += selection.getRemovedCount();
-    keyHashes.ifPresent(hashes -> hashes.addRows(rows, selection));
-    deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));
-    // Only a group merges all rows of a load in order, and so can complete a rewritten key.
+    keyChecks.addRows(rows, selection);
     if (stream != null || request.commitOptions().twoPhase()) {
-      deletedKeys.ifPresent(DeletedKeys::requireNoRewrittenKey);
+      keyChecks.requireNoRewrittenKey();
     }
   }
 
@@ -289,7 +236,7 @@ public final class Load implements AutoCloseable {
 
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
-    if (spilledRows != null) {
+    if (stream != null && stream.hasDeferredRows()) {
       finishChunk();
     }
     PartitionedRows rows = buffer.takeRows();
@@ -301,9 +248,10 @@ public final class Load implements AutoCloseable {
           .forEach(this::writeOrDeferChunk);
       rows = buffer.takeRows();
     }
-    if (spilledRows != null) {
-      writeSpilledRows();
+    if (stream != null && stream.hasDeferredRows()) {
+      stream.writeDeferredRows();
     }
+    long streamedRowCount = stream == null ? 0 : stream.getWrittenRowCount();
     RowAccounting.checkRowCounts(
         converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
     long parseNanos = context.getElapsedNanos(startNanos);
@@ -313,12 +261,12 @@ public final class Load implements AutoCloseable {
                 new BufferedLoad(
                     converter.getSchema(),
                     rows,
-                    describeLabel(),
+                    keyChecks.describeKeys(label),
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
-                    newKeyRule.isPresent() ? localStartTime : null,
+                    keyChecks.findNewKeyRule().isPresent() ? localStartTime : null,
                     hasConcurrentArrivals))
-            : stream.commit(rows, describeLabel(), this::createDeadline);
+            : stream.commit(rows, keyChecks.describeKeys(label));
     memory.finishInput();
     return endWith(
         result.thenApply(
@@ -334,28 +282,17 @@ public final class Load implements AutoCloseable {
   /** Aborts the load, unless {@link #commit} was called. */
   @Override
   public void close() {
-    deletedKeys.ifPresent(DeletedKeys::close);
-    rowSizeTracker.close();
-    if (spilledRows != null) {
-      spilledRows.close();
+    keyChecks.close();
+    if (stream != null) {
+      stream.close();
     }
     if (!ended) {
       ended = true;
       if (stream != null) {
-        stream.abort();
+        stream.getWriter().abort();
       }
       endListener.handleEnd(null, null);
     }
-  }
-
-  private LoadLabel describeLabel() {
-    LoadKeys.Builder builder = LoadKeys.newBuilder();
-    keyHashes.ifPresent(hashes -> hashes.describeKeys(builder));
-    rowSizeTracker.describeKeys(builder);
-    LoadKeys keys = builder.build();
-    return keys.equals(LoadKeys.getDefaultInstance())
-        ? label
-        : label.toBuilder().setKeys(keys).build();
   }
 
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
@@ -386,80 +323,17 @@ public final class Load implements AutoCloseable {
   }
 
   private void writeOrDeferChunk(PartitionedRows chunk) {
-    // Once rows are deferred, all later ones must follow them.
-    if (spilledRows == null && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
-      long chunkRunCount = countRuns(chunk);
-      if (chunk.batches().size() > MAX_PARTITION_COUNT_OF_SORTED_CHUNK
-          || chunkRunCount > MAX_RUN_COUNT_OF_SORTED_CHUNK) {
-        spilledRows =
-            new SpilledRows(
-                memory.createSpillFile(),
-                converter.getSchema(),
-                chunkRunCount > MAX_RUN_COUNT_FOR_TABLET_SORT ? _ -> 1 : this::getBucketCount);
-      }
-    }
-    if (spilledRows == null) {
-      writeChunk(chunk);
-      return;
-    }
-    if (!spilledRows.tryAppendChunk(chunk)) {
-      writeSpilledRows();
-      writeOrDeferChunk(chunk);
-      return;
-    }
-    memory.setIndexBytes(spilledRows.getHeapBytes());
-    if (spilledRows.isFull()) {
-      writeSpilledRows();
-    }
+    openStream().writeOrDeferChunk(chunk, tabletCount);
   }
 
-  private void writeSpilledRows() {
-    try (SpilledRows rows = requireNonNull(spilledRows)) {
-      spilledRows = null;
-      rows.readRows(
-          (partitionId, batch) ->
-              forEachSlice(
-                  batch,
-                  slice -> {
-                    buffer.appendRows(partitionId, slice);
-                    if (buffer.getByteCount() >= memory.getChunkBytes()) {
-                      writeChunk(buffer.takeRows());
-                    }
-                  }));
-      if (buffer.getByteCount() > 0) {
-        writeChunk(buffer.takeRows());
-      }
-    }
-  }
-
-  private ValidatingLoadWriter openStream() {
+  private ChunkStream openStream() {
     if (stream == null) {
-      stream =
-          new ValidatingLoadWriter(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
+      WriteSchema schema = converter.getSchema();
+      ValidatingLoadWriter writer =
+          new ValidatingLoadWriter(lookup, schema, ownCommitOptions, keyChecks.findNewKeyRule());
+      stream = new ChunkStream(context, schema, writer, memory, this::createDeadline);
     }
     return stream;
-  }
-
-  private void writeChunk(PartitionedRows chunk) {
-    openStream().writeRows(chunk, this::createDeadline);
-    streamedRowCount += chunk.getRowCount();
-    runCount += countRuns(chunk);
-  }
-
-  /** Returns an upper bound of the tablets that have rows in {@code chunk}. */
-  private long countRuns(PartitionedRows chunk) {
-    return converter.getSchema().distributionColumnIds().isEmpty()
-        ? chunk.batches().size()
-        : chunk.batches().entrySet().stream()
-            .mapToLong(
-                entry -> Math.min(entry.getValue().getRowCount(), getBucketCount(entry.getKey())))
-            .sum();
-  }
-
-  private int getBucketCount(long partitionId) {
-    return PartitionGuard.getLivePartition(context.getImage(), partitionId)
-        .layout()
-        .getBucketCount();
   }
 
   private void bufferSlice(long partitionId, Batch rows) {
@@ -470,7 +344,10 @@ public final class Load implements AutoCloseable {
     memory.setBufferBytes(buffer.getByteCount());
     if (partitionIds.add(partitionId)) {
       lookup.awaitSumBound(converter.getSchema(), partitionId, this::createDeadline);
-      tabletCount += getBucketCount(partitionId);
+      tabletCount +=
+          PartitionGuard.getLivePartition(context.getImage(), partitionId)
+              .layout()
+              .getBucketCount();
     }
     if (stream != null
         || buffer.getByteCount() > LoadMemory.DEFAULT_CHUNK_BYTES
@@ -494,23 +371,24 @@ public final class Load implements AutoCloseable {
     @Override
     public boolean canJoinGroup() {
       return stream == null
-          && newKeyRule.isEmpty()
+          && keyChecks.findNewKeyRule().isEmpty()
           && request.commitOptions().equals(CommitOptions.UNCONDITIONAL);
     }
 
     @Override
     public boolean mayLookUpKeys() {
-      return newKeyRule.isPresent() || !SumColumn.listColumns(converter.getSchema()).isEmpty();
+      return keyChecks.findNewKeyRule().isPresent()
+          || !SumColumn.listColumns(converter.getSchema()).isEmpty();
     }
 
     @Override
     public long flushRows(long maxKeptBytes) {
       if (buffer.getByteCount() > maxKeptBytes) {
-        deletedKeys.ifPresent(DeletedKeys::requireNoRewrittenKey);
+        keyChecks.requireNoRewrittenKey();
         finishChunk();
       }
       if (stream != null) {
-        stream.awaitWrites();
+        stream.getWriter().awaitWrites();
       }
       return buffer.getByteCount();
     }
