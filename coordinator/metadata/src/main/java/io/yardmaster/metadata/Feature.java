@@ -137,6 +137,8 @@ public enum Feature {
   /** The property {@code dynamic_partition.reserved_history_periods}. */
   RESERVED_PERIODS(4),
 
+  /** Tables have {@link Companions}, such as indexes, which commits maintain. */
+  COMPANIONS(4),
   /** The record {@code PurgeLabels}. */
   LABEL_PURGE(4);
 

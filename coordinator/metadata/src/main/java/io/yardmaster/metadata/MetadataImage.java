@@ -191,9 +191,11 @@ public record MetadataImage(
 
   /** Returns the table of a partition of this image, even if either is recycled. */
   public Table getTableOf(Partition partition) {
-    return PrecommitRedoLogs.isRedoLog(partition)
-        ? PrecommitRedoLogs.createTable(partition.layout().getReplicationFactor())
-        : requireNonNull(catalog.tables().get(partition.tableId()));
+    if (PrecommitRedoLogs.isRedoLog(partition)) {
+      return PrecommitRedoLogs.createTable(partition.layout().getReplicationFactor());
+    }
+    Table table = requireNonNull(catalog.tables().get(partition.tableId()));
+    return Companions.isSegment(partition) ? IndexFormat.createTable(table) : table;
   }
 
   /** Returns whether the nodes have created the replicas of each partition that still exists. */

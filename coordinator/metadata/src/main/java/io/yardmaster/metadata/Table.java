@@ -3,6 +3,7 @@ package io.yardmaster.metadata;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Companion;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.protocol.Column;
@@ -21,7 +22,8 @@ public record Table(
     String name,
     TableDefinition definition,
     PartitionIndex partitions,
-    TableEvents events) {
+    TableEvents events,
+    List<Companion> companions) {
 
   public Table(
       long id,
@@ -29,7 +31,7 @@ public record Table(
       String name,
       TableDefinition definition,
       PartitionIndex partitions) {
-    this(id, databaseId, name, definition, partitions, TableEvents.getDefaultInstance());
+    this(id, databaseId, name, definition, partitions, TableEvents.getDefaultInstance(), List.of());
   }
 
   /** Returns the column with {@code columnName}, ignoring case. */
@@ -140,19 +142,28 @@ public record Table(
   }
 
   public Table withName(String newName) {
-    return new Table(id, databaseId, newName, definition, partitions, events);
+    return new Table(id, databaseId, newName, definition, partitions, events, companions);
   }
 
   public Table withDefinition(TableDefinition newDefinition) {
-    return new Table(id, databaseId, name, newDefinition, partitions, events);
+    return new Table(id, databaseId, name, newDefinition, partitions, events, companions);
   }
 
   public Table withPartitions(PartitionIndex newPartitions) {
-    return new Table(id, databaseId, name, definition, newPartitions, events);
+    return new Table(id, databaseId, name, definition, newPartitions, events, companions);
   }
 
   public Table withEvents(TableEvents newEvents) {
-    return new Table(id, databaseId, name, definition, partitions, newEvents);
+    return new Table(id, databaseId, name, definition, partitions, newEvents, companions);
+  }
+
+  public Table withCompanions(List<Companion> newCompanions) {
+    return new Table(
+        id, databaseId, name, definition, partitions, events, List.copyOf(newCompanions));
+  }
+
+  public Optional<Companion> findCompanion(long companionId) {
+    return companions.stream().filter(companion -> companion.getId() == companionId).findAny();
   }
 
   public List<Column> getKeyColumns() {

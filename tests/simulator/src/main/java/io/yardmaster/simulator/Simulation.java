@@ -16,6 +16,7 @@ import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.Violation;
 import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.EmptyTierAdoption;
+import io.yardmaster.simulator.workload.IndexWorkload;
 import io.yardmaster.simulator.workload.JobWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import java.io.PrintStream;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * end by replacing disks under pre-committed loads.
  */
 public final class Simulation {
+  /** From here on, each odd seed also has an {@link IndexWorkload}. */
+  static final long FIRST_INDEX_SEED = 101;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
@@ -46,6 +50,8 @@ public final class Simulation {
   private final Workload workload;
   private final DashboardWorkload dashboards;
   private final JobWorkload jobs;
+  private final IndexWorkload indexes;
+  private final boolean hasIndexes;
   private final ClusterInspector inspector;
 
   /**
@@ -57,7 +63,8 @@ public final class Simulation {
   public record Result(
       long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
 
-  private Simulation(Scheduler scheduler, DeltaDefect deltaDefect) {
+  private Simulation(Scheduler scheduler, DeltaDefect deltaDefect, boolean hasIndexes) {
+    this.hasIndexes = hasIndexes;
     this.scheduler = scheduler;
     scenario = Scenario.drawScenario(scheduler);
     scheduler.traceEvent(scenario);
@@ -65,6 +72,7 @@ public final class Simulation {
     workload = new Workload(scheduler, scenario, cluster);
     dashboards = new DashboardWorkload(scheduler, cluster);
     jobs = new JobWorkload(scheduler, cluster);
+    indexes = new IndexWorkload(scheduler, cluster);
     inspector = new ClusterInspector(cluster);
   }
 
@@ -80,7 +88,9 @@ public final class Simulation {
     Scheduler scheduler = new Scheduler(seed, traceOutput);
     Optional<Violation> violation = Optional.empty();
     try {
-      new Simulation(scheduler, deltaDefect).runRounds();
+      new Simulation(
+              scheduler, deltaDefect, /* hasIndexes= */ seed >= FIRST_INDEX_SEED && seed % 2 == 1)
+          .runRounds();
     } catch (Violation e) {
       violation = Optional.of(e);
     }
@@ -121,6 +131,9 @@ public final class Simulation {
     if (scheduler.drawBoolean(0.5)) {
       jobs.startTraffic(scenario.requestInterval().multipliedBy(2));
     }
+    if (hasIndexes) {
+      indexes.startTraffic();
+    }
     faults.startFaults();
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
@@ -136,6 +149,7 @@ public final class Simulation {
     workload.startTraffic(REPAIR_REQUEST_INTERVAL, 0);
     dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
     jobs.stopTraffic();
+    indexes.stopTraffic();
 
     MetadataImage target = cluster.getCommittedImage();
     runUntilResolved(() -> inspector.findUnrepairedTablet(target));
@@ -191,7 +205,8 @@ public final class Simulation {
     return workload
         .findUnansweredRequest()
         .or(dashboards::findUnansweredRequest)
-        .or(jobs::findUnansweredRequest);
+        .or(jobs::findUnansweredRequest)
+        .or(indexes::findUnansweredRequest);
   }
 
   private void runUntilResolved(Supplier<Optional<String>> problemFinder) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 100;
+  private static final int INDEX_SEED_COUNT = 30;
 
   @Test
   void findsNoViolationAndReachesTheSituationsThatMatter() {
@@ -58,6 +59,23 @@ class SimulationTest {
             "dashboard table: UNIQUE_WITH_SEQUENCE",
             "admin request: HOLD_COMMITS_TABLE_ID",
             "feature level: raised with data");
+  }
+
+  @Test
+  void keepsIndexesCompleteUnderFaults() {
+    List<Simulation.Result> results =
+        LongStream.range(0, INDEX_SEED_COUNT)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(Simulation.FIRST_INDEX_SEED + 2 * index, null))
+            .toList();
+
+    results.forEach(
+        result ->
+            assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
+    assertThat(
+            results.stream().flatMap(result -> result.counters().elementSet().stream()).distinct())
+        .contains(
+            "index: entries committed", "index: incomplete partition", "command: ADD_SEGMENT");
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.common.IdRanges;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -82,6 +83,14 @@ public final class AdoptionPlanner {
       Map<Long, List<StoredReplica>> replicas =
           new ReplicaLister(tier, listed).listReplicas(probe.nodes());
       RedoLogAdopter redoLogs = RedoLogAdopter.extractRedoLogs(replicas);
+      // The master drops the segments of indexes, and builds these again.
+      replicas
+          .values()
+          .removeIf(
+              stored ->
+                  stored.stream()
+                      .allMatch(
+                          replica -> replica.info().getTableId() == Companions.STORAGE_TABLE_ID));
       MetadataImage manifest =
           removeInferredKeys(
               NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas);

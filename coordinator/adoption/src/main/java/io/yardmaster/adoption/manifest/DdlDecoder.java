@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
+import io.yardmaster.cluster.IndexEntries;
 import io.yardmaster.master.catalog.DynamicPartitioning;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
@@ -143,7 +144,19 @@ final class DdlDecoder {
   }
 
   private static TableDefinition restoreColumnChanges(TableDefinition definition, TableLine line) {
-    TableDefinition.Builder table = definition.toBuilder();
+    TableDefinition.Builder table =
+        definition.toBuilder().addAllIndexedColumnIds(line.indexedColumnIds());
+    for (int columnId : line.indexedColumnIds()) {
+      checkValid(
+          definition.getColumnsList().stream()
+              .map(ColumnDefinition::getColumn)
+              .anyMatch(
+                  column ->
+                      column.getColumnId() == columnId
+                          && IndexEntries.findUnsupportedReason(column).isEmpty()),
+          "indexed_column_ids has id=%d, which is no column that can be indexed",
+          columnId);
+    }
     line.formerColumnNames()
         .forEach(
             (name, formerNames) ->

@@ -234,6 +234,10 @@ final class ManifestDecoder {
         "former_column_names",
         ManifestLine.LEVEL_3_FORMAT_VERSION);
     checkFormat(line.loaderTxnId() != 0, "loader_txn_id", ManifestLine.LEVEL_3_FORMAT_VERSION);
+    checkFormat(
+        !line.indexedColumnIds().isEmpty(),
+        "indexed_column_ids",
+        ManifestLine.LATEST_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);

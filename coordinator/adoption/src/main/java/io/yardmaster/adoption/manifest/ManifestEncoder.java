@@ -12,6 +12,7 @@ import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.ViewLine;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -66,6 +67,7 @@ record ManifestEncoder(MetadataImage image) {
         image.catalog().tables().values().stream().map(this::encodeTable),
         image.partitions().values().stream()
             .filter(partition -> !PrecommitRedoLogs.isRedoLog(partition))
+            .filter(partition -> !Companions.isSegment(partition))
             .map(this::encodePartition),
         image.unfinishedTransactions().values().stream()
             .filter(transaction -> !listUnpurgedTableIds(transaction.getStatus()).isEmpty())
@@ -126,6 +128,9 @@ record ManifestEncoder(MetadataImage image) {
         table.definition().getNextColumnId(),
         addedTimes,
         formerNames,
+        getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
+            ? table.definition().getIndexedColumnIdsList()
+            : List.of(),
         hasLevel3Fields() ? table.events().getLoaderTxnId() : 0,
         // As an ordinary table, it would pass for the result of its CREATE TABLE AS SELECT.
         table.awaitsFirstLoad() && !hasLevel3Fields() ? 1 : getDropTimeMillis(table.id()));
@@ -186,6 +191,7 @@ record ManifestEncoder(MetadataImage image) {
         transaction.getPrecommitTimeoutMillis(),
         status.getPartitionsList().stream()
             .filter(write -> image.partitions().containsKey(write.getPartitionId()))
+            .filter(write -> !Companions.isSegmentWrite(write))
             .map(
                 write ->
                     new VersionEntry(

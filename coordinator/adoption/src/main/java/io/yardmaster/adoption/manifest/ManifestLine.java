@@ -76,6 +76,7 @@ sealed interface ManifestLine {
       int nextColumnId,
       Map<String, String> addedTimes,
       Map<String, List<String>> formerColumnNames,
+      List<Integer> indexedColumnIds,
       long loaderTxnId,
       long dropTimeMillis)
       implements ManifestLine {}

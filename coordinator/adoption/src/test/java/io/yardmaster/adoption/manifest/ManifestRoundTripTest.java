@@ -84,6 +84,11 @@ class ManifestRoundTripTest {
           // nodes.
           "ClusterState.precommit_redo_logs",
           "ImageEntry.precommit_redo_log",
+          // The master builds indexes again.
+          "TableEntry.companions",
+          "PartitionDefinition.companion_id",
+          "PartitionWrite.companion_id",
+          "PartitionWrite.base_partition_ids",
           // An adoption assumes the worst case.
           "PartitionWrite.sum_bound",
           "PartitionWrite.deletes_keys",
@@ -249,6 +254,11 @@ class ManifestRoundTripTest {
       if (entry.hasTable()) {
         // Absent and empty events mean the same.
         entry.getTableBuilder().setEvents(entry.getTable().getEvents());
+        List<ImageEntry.PartitionEntry> exported =
+            entry.getTable().getPartitionsList().stream()
+                .filter(partition -> partition.getDefinition().getCompanionId() == 0)
+                .toList();
+        entry.getTableBuilder().clearPartitions().addAllPartitions(exported);
       }
       entries.add(removeOmittedFields(entry.build()));
     }

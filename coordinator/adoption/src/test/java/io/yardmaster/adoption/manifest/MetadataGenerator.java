@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.ExportService;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
@@ -33,6 +34,7 @@ import io.yardmaster.metadata.proto.RegisterNode;
 import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.Staging;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -277,6 +279,14 @@ final class MetadataGenerator {
                 create.toBuilder().setLoaderTxnId(random.nextInt(4) == 0 ? nextTxnId++ : 0)));
   }
 
+  private static TableDefinition indexFirstColumn(TableDefinition table) {
+    return table.getIndexClausesCount() == 0 || table.getIndexedColumnIdsCount() > 0
+        ? table
+        : table.toBuilder()
+            .addIndexedColumnIds(table.getColumns(0).getColumn().getColumnId())
+            .build();
+  }
+
   private void alterTable(Table table) {
     String change =
         chooseItem(
@@ -305,7 +315,7 @@ final class MetadataGenerator {
                 .getAlterTableBuilder()
                 .setTableId(table.id())
                 .setExpectedDefinition(table.definition())
-                .setDefinition(editor.getDefinition()));
+                .setDefinition(indexFirstColumn(editor.getDefinition())));
   }
 
   private void addTemporaryPartition(Table table) {
@@ -466,6 +476,19 @@ final class MetadataGenerator {
           .addAllNodeIds(List.of(1L, 2L, 3L, 3L, 1L, 2L))
           .setTabletCounters(random.nextBoolean());
     }
+    Command.AlterTable alter = record.getCommand().getAlterTable();
+    image.catalog().findTable(alter.getTableId()).stream()
+        .flatMap(
+            table ->
+                Companions.listColumnsWithoutIndex(
+                    table.withDefinition(alter.getDefinition()), image)
+                    .stream())
+        .forEach(
+            _ ->
+                record
+                    .addSegmentPlacementsBuilder()
+                    .setReplicationFactor(3)
+                    .addAllNodeIds(List.of(1L, 2L, 3L)));
     Outcome outcome = applyRecord(JournalRecord.newBuilder().setCommand(record));
     applyRecord(
         JournalRecord.newBuilder()

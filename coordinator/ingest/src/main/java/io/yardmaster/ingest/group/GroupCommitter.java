@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.group;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
@@ -12,6 +13,7 @@ import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +98,12 @@ public final class GroupCommitter implements LoadCommitter {
     long tableId = load.schema().tableId();
     long nowNanos = context.loop().nanoTime();
     TableQueue queue = getQueue(tableId);
-    if (queue.getQueueDelayNanos(load.getPartitionIds(), nowNanos) > maxQueueDelay.toNanos()) {
+    Set<Long> partitionIds =
+        ImmutableSet.<Long>builder()
+            .addAll(load.getPartitionIds())
+            .addAll(IndexWrites.listSegmentIds(load.schema(), context.getImage()))
+            .build();
+    if (queue.getQueueDelayNanos(partitionIds, nowNanos) > maxQueueDelay.toNanos()) {
       throw new YardmasterException(
           ErrorCode.OVERLOADED,
           "Earlier loads into the same partitions have waited longer than max_load_queue_delay=%d ms. Retry later"
@@ -106,7 +114,7 @@ public final class GroupCommitter implements LoadCommitter {
     ActiveLabel active = new ActiveLabel(load.label().getAttemptId(), result);
     activeLabels.put(label, active);
     result.whenComplete((_, _) -> activeLabels.remove(label, active));
-    queue.addLoad(new QueuedLoad(load, result, nextSequenceNumber++, nowNanos, 0));
+    queue.addLoad(new QueuedLoad(load, partitionIds, result, nextSequenceNumber++, nowNanos, 0));
     startDueGroups(tableId);
     return result;
   }

@@ -83,20 +83,19 @@ final class LoadGroup {
 
   /** Returns whether all loads write the same partitions, so that none can succeed alone. */
   boolean isUniform() {
-    return loads.stream()
-        .allMatch(queued -> queued.load().getPartitionIds().size() == partitionIds.size());
+    return loads.stream().allMatch(queued -> queued.partitionIds().size() == partitionIds.size());
   }
 
   /** After a failure only loads with equal partitions share a group, which isolates its cause. */
   boolean acceptsLoad(QueuedLoad queued) {
     boolean retried = queued.failureCount() > 0 || getFirstLoad().failureCount() > 0;
     return !full
-        && overlapsPartitions(queued.load().getPartitionIds())
+        && overlapsPartitions(queued.partitionIds())
         && getSchema().equals(queued.load().schema())
         && hasSameTargetName(queued.load().label())
         && isSecondPhase() == queued.load().isSecondPhase()
         && hasNewKeyTime() == (queued.load().newKeyTime() != null)
-        && (!retried || partitionIds.equals(queued.load().getPartitionIds()));
+        && (!retried || partitionIds.equals(queued.partitionIds()));
   }
 
   /** A load that resolved an outdated name must not fail one with the current name. */
@@ -117,7 +116,7 @@ final class LoadGroup {
 
   void addLoad(QueuedLoad queued) {
     loads.add(queued);
-    partitionIds.addAll(queued.load().getPartitionIds());
+    partitionIds.addAll(queued.partitionIds());
     rowBytes += queued.load().rows().byteCount();
     labelBytes += getLabelBytes(queued);
   }

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.ColumnBatch;
@@ -75,9 +76,18 @@ public sealed interface Chunk {
   record Rows(
       Map<Long, PagedBatch> sourceBatches,
       Map<Long, @Nullable ColumnBatch[]> batches,
-      WriteEffects effects)
+      WriteEffects effects,
+      IndexWrites indexWrites)
       implements Chunk {
     private static final long MAX_WRITTEN_CHUNK_BYTES = 4 << 20;
+
+    /** Creates a chunk that maintains no index. */
+    Rows(
+        Map<Long, PagedBatch> sourceBatches,
+        Map<Long, @Nullable ColumnBatch[]> batches,
+        WriteEffects effects) {
+      this(sourceBatches, batches, effects, IndexWrites.NONE);
+    }
 
     /**
      * Assigns rows to buckets (W7), on any thread.
@@ -103,12 +113,16 @@ public sealed interface Chunk {
                 }
                 batches.put(partitionId, encoded);
               });
-      return new Rows(rows.partitions(), batches, WriteEffects.ofRows(schema, rows, image));
+      return new Rows(
+          rows.partitions(),
+          batches,
+          WriteEffects.ofRows(schema, rows, image),
+          IndexWrites.ofRows(schema, rows, image));
     }
 
     @Override
     public Collection<Long> partitionIds() {
-      return batches.keySet();
+      return Sets.union(batches.keySet(), indexWrites.segments().keySet());
     }
 
     @Override
@@ -145,7 +159,9 @@ public sealed interface Chunk {
     }
 
     private @Nullable ColumnBatch findBatch(long partitionId, int bucket) {
-      @Nullable ColumnBatch[] encoded = batches.get(partitionId);
+      IndexWrites.SegmentWrite segment = indexWrites.segments().get(partitionId);
+      @Nullable ColumnBatch[] encoded =
+          segment == null ? batches.get(partitionId) : segment.batches();
       return encoded == null ? null : encoded[bucket];
     }
   }

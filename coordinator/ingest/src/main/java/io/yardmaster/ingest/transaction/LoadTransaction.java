@@ -52,6 +52,7 @@ public final class LoadTransaction {
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
+  private final CompanionTracker companions;
   private final @Nullable PrecommitRedoLogWriter redoLog;
   private WriteEffects effects = WriteEffects.NONE;
 
@@ -70,6 +71,7 @@ public final class LoadTransaction {
     this.kind = kind;
     this.schema = schema;
     this.txnId = txnId;
+    companions = new CompanionTracker(context, schema.tableId(), twoPhase);
     WriteRowsRequest requestTemplate =
         WriteRowsRequest.newBuilder()
             .setTxnId(txnId)
@@ -198,7 +200,8 @@ public final class LoadTransaction {
   }
 
   /** Completes when the chunk has been handed to the replicas' writer. */
-  private CompletableFuture<Void> sendChunk(Chunk chunk, boolean last, long deadlineNanos) {
+  private CompletableFuture<Void> sendChunk(Chunk encoded, boolean last, long deadlineNanos) {
+    Chunk chunk = companions.addChunk(encoded);
     return awaitReplicas(chunk.partitionIds(), deadlineNanos)
         .thenCompose(
             _ -> {
@@ -281,7 +284,7 @@ public final class LoadTransaction {
   private Commit createCommit(List<LoadLabel> labels, CommitOptions options) {
     context.loop().checkThread();
     writer.throwIfFailed();
-    context.guard().checkPartitions(writer.getPartitionIds());
+    context.guard().checkPartitions(companions.removePurgedSegments(writer.getPartitionIds()));
 
     List<PartitionWrite> writes = writer.getPartitionWrites();
     Commit.Builder builder =
@@ -295,6 +298,7 @@ public final class LoadTransaction {
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
+    companions.describeCommit(builder);
     if (!effects.sumBounds().isEmpty()) {
       builder.setStoredSumBound(options.storedSumBound());
     }

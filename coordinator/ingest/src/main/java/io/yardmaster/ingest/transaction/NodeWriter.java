@@ -9,6 +9,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -157,6 +159,10 @@ final class NodeWriter implements ConnectionWindow.Sender {
     SentRequest sent = new SentRequest(takeRequestItems(), !sentRequests.isEmpty());
     sentRequests.add(sent);
     WriteRowsRequest.Builder write = requestTemplate.toBuilder();
+    List<Column> segmentColumns = sent.items.getFirst().replica().getSegmentColumns();
+    if (segmentColumns != null) {
+      write.clearColumns().addAllColumns(segmentColumns).clearPartial();
+    }
     for (QueuedItem queued : sent.items) {
       write.addItems(queued.item().toBuilder().setReplicaId(queued.replica().replicaId));
     }
@@ -189,12 +195,20 @@ final class NodeWriter implements ConnectionWindow.Sender {
     long byteCount = 0;
     while (!unsentItems.isEmpty() && items.size() < MAX_REQUEST_ITEMS) {
       byteCount += unsentItems.element().item().getSerializedSize();
-      if (byteCount > MAX_REQUEST_BYTES && !items.isEmpty()) {
+      if (!items.isEmpty()
+          && (byteCount > MAX_REQUEST_BYTES
+              || !hasSameColumns(items.getFirst(), unsentItems.element()))) {
         break;
       }
       items.add(unsentItems.remove());
     }
     return items;
+  }
+
+  /** A request has one list of columns. */
+  private static boolean hasSameColumns(QueuedItem first, QueuedItem second) {
+    return Objects.equals(
+        first.replica().getSegmentColumns(), second.replica().getSegmentColumns());
   }
 
   /**

@@ -54,6 +54,16 @@ public final class PartitionGuard {
     }
   }
 
+  /** Returns whether {@link #checkPartitions} would accept the partition. */
+  boolean isWritable(long partitionId) {
+    try {
+      checkPartitions(List.of(partitionId));
+      return true;
+    } catch (YardmasterException _) {
+      return false;
+    }
+  }
+
   /** Returns the partition, or throws the retryable error of a load that raced its removal. */
   public static Partition getLivePartition(MetadataImage image, long partitionId) {
     Partition partition = image.partitions().get(partitionId);

@@ -100,7 +100,7 @@ public record PartitionedRows(SortedMap<Long, PagedBatch> partitions, long byteC
     return partitions.values().stream().mapToLong(PagedBatch::getRowCount).sum();
   }
 
-  private void forEachPage(BiConsumer<Long, PagedBatch.Page> consumer) {
+  void forEachPage(BiConsumer<Long, PagedBatch.Page> consumer) {
     partitions.forEach(
         (partitionId, rows) -> rows.getPages().forEach(page -> consumer.accept(partitionId, page)));
   }

@@ -95,7 +95,7 @@ final class ReplicaWriter {
     int previousTabletCount = tablets.asList().size();
     tablets.updateLayouts(image);
     for (long partitionId : chunk.partitionIds()) {
-      tablets.addTablets(PartitionGuard.getLivePartition(image, partitionId), chunk);
+      tablets.addTablets(PartitionGuard.getLivePartition(image, partitionId), chunk, image);
     }
     this.deadlineNanos = deadlineNanos;
     sealed = last;
@@ -279,6 +279,7 @@ final class ReplicaWriter {
       return true;
     }
     unwrittenChunks.forEach(PendingChunk::restartCount);
+    tablets.abandonPurgedSegments(context.getImage());
     try {
       tablets.asList().forEach(TabletWrite::checkMajorityPossible);
       return true;

@@ -5,6 +5,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Status;
@@ -36,6 +37,11 @@ final class TabletWrite {
       return partitionId;
     }
 
+    /** Returns the columns of an index's segment, or null for those of the transaction. */
+    @Nullable List<Column> getSegmentColumns() {
+      return segmentColumns;
+    }
+
     boolean isUsable() {
       return failure == null;
     }
@@ -63,6 +69,7 @@ final class TabletWrite {
   private final long partitionId;
 
   private final int bucket;
+  private final @Nullable List<Column> segmentColumns;
 
   /** The replicas at the first chunk. A later one would lack rows. */
   private final List<ReplicaWrite> replicas = new ArrayList<>(3);
@@ -70,8 +77,10 @@ final class TabletWrite {
   private TabletLayout layout;
   private int itemCount;
   private long rowCount;
+  private boolean isAbandoned;
 
-  TabletWrite(Partition partition, int bucket) {
+  TabletWrite(Partition partition, int bucket, @Nullable List<Column> segmentColumns) {
+    this.segmentColumns = segmentColumns;
     this.bucket = bucket;
     partitionId = partition.id();
     layout = partition.layout();
@@ -184,8 +193,13 @@ final class TabletWrite {
             .formatted(layout.getTabletId(bucket), causes));
   }
 
+  /** Lets the transaction proceed whatever becomes of this tablet's writes. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
   boolean hasMajority(Predicate<ReplicaWrite> test) {
-    return layout.hasMajority(bucket, slot -> testSlot(slot, test));
+    return isAbandoned || layout.hasMajority(bucket, slot -> testSlot(slot, test));
   }
 
   private boolean testSlot(int slot, Predicate<ReplicaWrite> test) {

@@ -1,18 +1,23 @@
 package io.yardmaster.ingest.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StagedReplicas;
+import io.yardmaster.protocol.Column;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +32,7 @@ final class WrittenTablets {
       new TreeMap<>();
 
   private final List<TabletWrite> tablets = new ArrayList<>();
+  private final Map<Long, List<Column>> columnsBySegmentId = new HashMap<>();
 
   List<TabletWrite> asList() {
     return tablets;
@@ -37,7 +43,11 @@ final class WrittenTablets {
   }
 
   /** Tablets that share a version counter each need a rowset, if only an empty one (W2, P2). */
-  void addTablets(Partition partition, Chunk chunk) {
+  void addTablets(Partition partition, Chunk chunk, MetadataImage image) {
+    if (Companions.isSegment(partition)) {
+      columnsBySegmentId.computeIfAbsent(
+          partition.id(), _ -> image.getTableOf(partition).toStorageSchema().getColumnsList());
+    }
     Map<Integer, TabletWrite> partitionTablets =
         tabletsByPartition.computeIfAbsent(partition.id(), _ -> new TreeMap<>());
     int lastBucket = partition.layout().getBucketCount() - 1;
@@ -48,7 +58,8 @@ final class WrittenTablets {
               || chunk.hasContent(partition.id(), bucket)
               || (bucket == lastBucket && partitionTablets.isEmpty());
       if (needsRowset && !partitionTablets.containsKey(bucket)) {
-        TabletWrite tablet = new TabletWrite(partition, bucket);
+        TabletWrite tablet =
+            new TabletWrite(partition, bucket, columnsBySegmentId.get(partition.id()));
         partitionTablets.put(bucket, tablet);
         tablets.add(tablet);
       }
@@ -63,6 +74,20 @@ final class WrittenTablets {
             partitionTablets.values().forEach(tablet -> tablet.updateLayout(partition.layout()));
           }
         });
+  }
+
+  /** Replay skips the writes to a segment that DROP INDEX has purged. */
+  void abandonPurgedSegments(MetadataImage image) {
+    for (long segmentId : columnsBySegmentId.keySet()) {
+      if (isPurgedSegment(segmentId, image)) {
+        requireNonNull(tabletsByPartition.get(segmentId)).values().forEach(TabletWrite::abandon);
+      }
+    }
+  }
+
+  private boolean isPurgedSegment(long partitionId, MetadataImage image) {
+    return columnsBySegmentId.containsKey(partitionId)
+        && !image.partitions().containsKey(partitionId);
   }
 
   boolean hasMajorities(Predicate<ReplicaWrite> test) {
@@ -91,6 +116,10 @@ final class WrittenTablets {
     List<PartitionWrite> writes = new ArrayList<>();
     tabletsByPartition.forEach(
         (partitionId, partitionTablets) -> {
+          if (isPurgedSegment(partitionId, image)) {
+            writes.add(PartitionWrite.newBuilder().setPartitionId(partitionId).build());
+            return;
+          }
           Partition partition = PartitionGuard.getLivePartition(image, partitionId);
           PartitionWrite.Builder write =
               PartitionWrite.newBuilder()
@@ -126,6 +155,9 @@ final class WrittenTablets {
     LongSet stagedReplicaIds = getStagedReplicaIds();
     tabletsByPartition.forEach(
         (partitionId, partitionTablets) -> {
+          if (isPurgedSegment(partitionId, image)) {
+            return;
+          }
           TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
           for (int bucket : partitionTablets.keySet()) {
             for (int slot = layout.getFirstReplicaIndex(bucket);

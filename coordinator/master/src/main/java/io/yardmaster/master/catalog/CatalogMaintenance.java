@@ -129,6 +129,7 @@ public final class CatalogMaintenance {
     }
     List<Command> planned = new ArrayList<>();
     planExpiry(table, now, this::measureAge).ifPresent(planned::add);
+    planned.addAll(SegmentPlanner.planCommands(table, image));
     try {
       DynamicPartitioning.parse(table.definition(), zone)
           .ifPresent(rule -> planned.addAll(rule.planCommands(table, image, now)));

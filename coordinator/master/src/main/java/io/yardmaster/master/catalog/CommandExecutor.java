@@ -106,7 +106,11 @@ public final class CommandExecutor {
    * dynamic partitions only the master's clock.
    */
   private boolean awaitsHeartbeats(Command command) {
-    return ((command.hasCreateTable() || command.hasAddPartitions() || command.hasTruncate())
+    return ((command.hasCreateTable()
+                || command.hasAddPartitions()
+                || command.hasTruncate()
+                || command.hasAddSegment()
+                || command.getAlterTable().getDefinition().getIndexedColumnIdsCount() > 0)
             && nodes.hasUndecidedNodes())
         || (DynamicPartitioning.hasProperties(command.getCreateTable().getDefinition())
             && coordinators.isMajorityTimePending())
@@ -197,6 +201,7 @@ public final class CommandExecutor {
           CommandRecord.newBuilder()
               .setCommand(command)
               .addAllPlacements(placePartitions(command))
+              .addAllSegmentPlacements(placeSegments(command, image))
               .build();
       byteCount += record.getSerializedSize();
       CatalogLimits.checkRecordSize(byteCount);
@@ -313,6 +318,15 @@ public final class CommandExecutor {
       }
       default -> List.of();
     };
+  }
+
+  private List<Placement> placeSegments(Command command, MetadataImage image) {
+    return SegmentPlanner.listNewSegmentTables(command, image).stream()
+        .flatMap(
+            table ->
+                placePartitions(table, Stream.of(PartitionDefinition.getDefaultInstance()))
+                    .stream())
+        .toList();
   }
 
   private List<Placement> placePartitions(Table table, Stream<PartitionDefinition> partitions) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
@@ -54,16 +55,19 @@ public final class ReplicaCreator {
 
   /** Idempotent: skips partitions that are created, purged or already in progress. */
   void createReplicas(List<Long> partitionIds) {
-    Map<Long, Queue<Long>> partitionIdsByTable = new TreeMap<>();
+    Map<Long, Queue<Long>> partitionIdsByOwner = new TreeMap<>();
     for (long partitionId : partitionIds) {
       Partition partition = masterContext.getImage().partitions().get(partitionId);
       if (partition != null && !partition.created() && partitionIdsInProgress.add(partitionId)) {
-        partitionIdsByTable
-            .computeIfAbsent(partition.tableId(), _ -> new ArrayDeque<>())
-            .add(partitionId);
+        // The partitions of one round share their schema.
+        long ownerId =
+            Companions.isSegment(partition)
+                ? partition.definition().getCompanionId()
+                : partition.tableId();
+        partitionIdsByOwner.computeIfAbsent(ownerId, _ -> new ArrayDeque<>()).add(partitionId);
       }
     }
-    partitionIdsByTable.values().forEach(this::startNextRound);
+    partitionIdsByOwner.values().forEach(this::startNextRound);
   }
 
   private void startNextRound(Queue<Long> remainingPartitionIds) {

@@ -2,6 +2,7 @@ package io.yardmaster.master.member;
 
 import com.google.common.collect.Iterators;
 import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
@@ -58,7 +59,8 @@ public final class NodeCommands {
   public static ReplicaDefinition defineReplica(
       Partition partition, int bucket, long replicaId, Schema schema) {
     return ReplicaDefinition.newBuilder()
-        .setTableId(partition.tableId())
+        .setTableId(
+            Companions.isSegment(partition) ? Companions.STORAGE_TABLE_ID : partition.tableId())
         .setPartitionId(partition.getStoragePartitionId(bucket))
         .setTabletId(partition.layout().getTabletId(bucket))
         .setReplicaId(replicaId)

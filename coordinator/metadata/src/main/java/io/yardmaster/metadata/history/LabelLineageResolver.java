@@ -3,6 +3,7 @@ package io.yardmaster.metadata.history;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TransactionTables;
@@ -69,7 +70,7 @@ public final class LabelLineageResolver {
   static TransactionStatus restrictToPartitions(
       TransactionStatus transaction, List<Long> partitionIds) {
     return partitionIds.isEmpty()
-        ? transaction
+        ? Companions.removeSegmentWrites(transaction)
         : TransactionTables.restrictToWrites(
             transaction,
             transaction.getPartitionsList().stream()
@@ -80,7 +81,8 @@ public final class LabelLineageResolver {
 
   /** Returns whether each table that answers for {@code load} is gone, or has lost all its rows. */
   public boolean isRemoved(TransactionStatus load) {
-    return TransactionTables.splitByTable(load).stream().allMatch(this::isRemovedFromTable);
+    return TransactionTables.splitByTable(Companions.removeSegmentWrites(load)).stream()
+        .allMatch(this::isRemovedFromTable);
   }
 
   private boolean isRemovedFromTable(TransactionStatus load) {
@@ -166,7 +168,7 @@ public final class LabelLineageResolver {
    * Of a load into several tables, the part that was written to {@code table} itself goes first.
    */
   LabelRowState getPresence(TransactionStatus load, Table table) {
-    return TransactionTables.splitByTable(load).stream()
+    return TransactionTables.splitByTable(Companions.removeSegmentWrites(load)).stream()
         .sorted(Comparator.comparing(part -> part.getTableId() != table.id()))
         .map(part -> getPresenceOfPart(part, table))
         .filter(presence -> presence != LabelRowState.OTHER_TABLE)

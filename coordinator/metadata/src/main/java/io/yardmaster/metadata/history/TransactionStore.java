@@ -7,6 +7,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -306,8 +307,9 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   /** Returns whether this journal once placed a replica and no longer does, so it may go (S10). */
   public boolean isReplicaRetired(ReplicaInfo replica) {
     long replicaId = replica.getReplicaId();
-    if (replica.getTableId() == PrecommitRedoLogs.TABLE_ID) {
-      // After an adoption or a forced recovery too, only a placed redo log is ever read.
+    if (replica.getTableId() == PrecommitRedoLogs.TABLE_ID
+        || replica.getTableId() == Companions.STORAGE_TABLE_ID) {
+      // After an adoption or a forced recovery too, only a placed redo log or segment is ever read.
       return replicaId < image.nextId() && !image.isPlaced(replica);
     }
     return isAdopted(replicaId)

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.CommitRefusal;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
@@ -43,6 +44,14 @@ record CommitPreconditions(MetadataDelta delta) {
     if (commit.getJobUpdatesCount() > 0) {
       image.requireFeature(Feature.JOBS, "A job");
     }
+    if (hasCompanionFields(commit)) {
+      image.requireFeature(Feature.COMPANIONS, "An index");
+    }
+  }
+
+  private static boolean hasCompanionFields(Commit commit) {
+    return commit.getMaintainedCompanionIdsCount() > 0
+        || commit.getPartitionsList().stream().anyMatch(Companions::isSegmentWrite);
   }
 
   List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
@@ -71,6 +80,9 @@ record CommitPreconditions(MetadataDelta delta) {
     if (hasDuplicates(commit.getLabelsList(), LoadLabel::getLabel)
         || hasDuplicates(commit.getPartitionsList(), PartitionWrite::getPartitionId)) {
       return refuse(AbortCause.REQUESTED, "the commit lists a label or a partition twice");
+    }
+    if (commit.getPrecommitTimeoutMillis() > 0 && hasCompanionFields(commit)) {
+      return refuse(AbortCause.REQUESTED, "a pre-commit cannot maintain a companion");
     }
     if (!delta.toImage().isIdBlockOpen(commit.getTxnId())) {
       return refuse(
@@ -221,7 +233,12 @@ record CommitPreconditions(MetadataDelta delta) {
         new StagedAcknowledgments(commit.getStaged(), delta.nodes);
     for (PartitionWrite write : commit.getPartitionsList()) {
       Partition partition = findLivePartition(write.getPartitionId());
-      if (partition == null || !tableIds.contains(partition.tableId())) {
+      if (partition == null && Companions.isSegmentWrite(write) && !isBuild(commit)) {
+        continue; // A load outlives DROP INDEX.
+      }
+      if (partition == null
+          || !tableIds.contains(partition.tableId())
+          || partition.definition().getCompanionId() != write.getCompanionId()) {
         return refuse(
             AbortCause.TARGET_DROPPED,
             "partitionId=%d was dropped or truncated",
@@ -253,6 +270,11 @@ record CommitPreconditions(MetadataDelta delta) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code commit} adds the data of earlier versions to a companion. */
+  private static boolean isBuild(Commit commit) {
+    return commit.getPartitionsList().stream().allMatch(Companions::isSegmentWrite);
   }
 
   private @Nullable Partition findLivePartition(long partitionId) {

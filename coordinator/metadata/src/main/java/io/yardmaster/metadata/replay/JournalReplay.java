@@ -189,14 +189,24 @@ public final class JournalReplay {
     NodeReplay nodes = new NodeReplay(delta);
     LabelReplay labels = new LabelReplay(delta);
     JobReplay jobs = new JobReplay(delta);
+    CompanionReplay companions = new CompanionReplay(delta);
     command.getJobUpdatesList().forEach(jobs::applyRunnerUpdate);
     long objectId = 0;
     switch (command.getKindCase()) {
       case CREATE_DATABASE -> objectId = catalog.createDatabase(command.getCreateDatabase());
       case RENAME_DATABASE -> catalog.renameDatabase(command.getRenameDatabase());
-      case CREATE_TABLE ->
-          objectId = catalog.createTable(command.getCreateTable(), record.getPlacementsList());
-      case ALTER_TABLE -> catalog.alterTable(command.getAlterTable());
+      case CREATE_TABLE -> {
+        objectId = catalog.createTable(command.getCreateTable(), record.getPlacementsList());
+        companions.updateIndexes(objectId, record.getSegmentPlacementsList());
+      }
+      case ALTER_TABLE -> {
+        catalog.alterTable(command.getAlterTable());
+        companions.updateIndexes(
+            command.getAlterTable().getTableId(), record.getSegmentPlacementsList());
+      }
+      case ADD_SEGMENT ->
+          companions.addSegment(command.getAddSegment(), record.getSegmentPlacementsList());
+      case COMPLETE_COMPANION -> companions.completeCompanion(command.getCompleteCompanion());
       case RENAME_TABLE -> catalog.renameTable(command.getRenameTable());
       case SWAP_TABLES -> {
         catalog.swapTables(command.getSwapTables());

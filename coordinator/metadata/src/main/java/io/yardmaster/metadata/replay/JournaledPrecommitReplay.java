@@ -4,6 +4,7 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.proto.Commit;
@@ -46,7 +47,8 @@ record JournaledPrecommitReplay(MetadataDelta delta) {
    * Returns whether a second phase wrote as many rows to each partition as its pre-commits hold.
    */
   boolean hasMatchingRowCounts(Commit commit) {
-    return sumRowCounts(commit.getPartitionsList().stream())
+    return sumRowCounts(
+            commit.getPartitionsList().stream().filter(write -> !Companions.isSegmentWrite(write)))
         .equals(
             sumRowCounts(
                 commit.getLabelsList().stream()

@@ -60,6 +60,11 @@ record PartitionReplay(MetadataDelta delta) {
   }
 
   void createPartition(long tableId, PartitionDefinition definition, Placement placement) {
+    linkPartition(allocatePartition(tableId, definition, placement), definition.getName());
+  }
+
+  /** Returns an empty partition with new ids, which is not yet in the image. */
+  Partition allocatePartition(long tableId, PartitionDefinition definition, Placement placement) {
     long[] nodeIds = readNodeIds(placement);
     int bucketCount = Math.ceilDiv(nodeIds.length, placement.getReplicationFactor());
     long partitionId = delta.allocateIds(1);
@@ -84,7 +89,7 @@ record PartitionReplay(MetadataDelta delta) {
       VersionCounters counters = VersionCounters.createInitial(bucketCount);
       partition = partition.withCounters(counters, counters);
     }
-    linkPartition(partition, definition.getName());
+    return partition;
   }
 
   Partition getPartition(long tableId, String name) {

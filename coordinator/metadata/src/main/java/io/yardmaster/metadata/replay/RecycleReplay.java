@@ -286,11 +286,14 @@ record RecycleReplay(MetadataDelta delta) {
           delta.catalog.tables().values().stream()
               .filter(table -> table.databaseId() == id)
               .forEach(table -> purgeObject(RecycledObject.Kind.TABLE, table.id()));
-      case TABLE ->
-          listPartitionIds(getTable(id))
-              .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
+      case TABLE -> {
+        new CompanionReplay(delta).purgeCompanions(id, _ -> true);
+        listPartitionIds(getTable(id))
+            .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
+      }
       case PARTITION, UNRECOGNIZED -> {
         new LabelReplay(delta).recordPurge(delta.getPartition(id));
+        new CompanionReplay(delta).recordPurge(delta.getPartition(id));
         delta.purgePartition(id);
       }
     }
@@ -301,7 +304,7 @@ record RecycleReplay(MetadataDelta delta) {
   }
 
   /** Lists the table's partitions, including the temporary and recycled ones. */
-  private List<Long> listPartitionIds(Table table) {
+  List<Long> listPartitionIds(Table table) {
     Stream<Long> recycledIds =
         delta.catalog.recycleBin().keySet().stream()
             .filter(

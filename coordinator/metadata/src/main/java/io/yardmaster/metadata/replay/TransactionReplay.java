@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.CommitRefusal;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
@@ -67,7 +68,8 @@ record TransactionReplay(MetadataDelta delta) {
     commit.getJobUpdatesList().forEach(new JobReplay(delta)::applyRunnerUpdate);
     if (JournaledPrecommits.isSecondPhase(commit)) {
       // The pre-commits keep their labels, and have counted their sums.
-      TransactionStatus shared = markCommitted(status, commit.getStaged());
+      TransactionStatus shared =
+          markCommitted(status, commit.getStaged(), commit.getMaintainedCompanionIdsList());
       new JournaledPrecommitReplay(delta).commitPrecommits(commit);
       return toOutcome(shared, List.of());
     }
@@ -76,7 +78,7 @@ record TransactionReplay(MetadataDelta delta) {
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
-            : markCommitted(status, commit.getStaged());
+            : markCommitted(status, commit.getStaged(), commit.getMaintainedCompanionIdsList());
     delta.writeTransactionStore(
         transactionStore ->
             commit.getLabelsList().forEach(label -> transactionStore.putLabel(label, accepted)));
@@ -89,7 +91,9 @@ record TransactionReplay(MetadataDelta delta) {
       new JournaledPrecommitReplay(delta).requireNoUnwrittenRows(record.getTxnId());
       status =
           markCommitted(
-              status, requireNonNull(delta.transactions.get(record.getTxnId())).getStaged());
+              status,
+              requireNonNull(delta.transactions.get(record.getTxnId())).getStaged(),
+              /* maintainedCompanionIds= */ List.of());
       new SumBoundReplay(delta).commitPrecommitted(status);
     }
     return toOutcome(status, List.of());
@@ -117,6 +121,7 @@ record TransactionReplay(MetadataDelta delta) {
       TransactionStatus status =
           transaction.getStatus().toBuilder().setLostRowsDiscarded(true).build();
       putUnfinished(transaction.toBuilder().setStatus(status));
+      new CompanionReplay(delta).recordDiscard(status);
       delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
   }
@@ -159,8 +164,8 @@ record TransactionReplay(MetadataDelta delta) {
             new PartitionReplay(delta)
                 .recordVisibleLoad(partition.withNextVersionVisible(write, load));
         delta.putPartition(visible);
-        if (PrecommitRedoLogs.isRedoLog(partition)) {
-          continue; // No query reads it.
+        if (PrecommitRedoLogs.isRedoLog(partition) || Companions.isSegment(partition)) {
+          continue; // No cached result depends on it.
         }
         delta.versionChanges.add(
             new VersionChange(
@@ -189,6 +194,9 @@ record TransactionReplay(MetadataDelta delta) {
             .filter(index -> index > 0)
             .reduce(delta.journalIndex, Math::min);
     for (PartitionWrite write : commit.getPartitionsList()) {
+      if (Companions.isSegmentWrite(write)) {
+        continue;
+      }
       Partition partition = delta.getPartition(write.getPartitionId());
       WriteSummary writes = partition.writes();
       if (startIndex < writes.firstLoadIndex()
@@ -216,7 +224,8 @@ record TransactionReplay(MetadataDelta delta) {
     return status;
   }
 
-  private TransactionStatus markCommitted(TransactionStatus previous, StagedReplicas staged) {
+  private TransactionStatus markCommitted(
+      TransactionStatus previous, StagedReplicas staged, List<Long> maintainedCompanionIds) {
     TransactionStatus.Builder builder =
         changeState(previous, TransactionState.COMMITTED).clearPartitions();
     for (PartitionWrite write : previous.getPartitionsList()) {
@@ -236,6 +245,7 @@ record TransactionReplay(MetadataDelta delta) {
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
     TransactionTables.listIds(status).forEach(new CatalogReplay(delta)::clearLoader);
+    new CompanionReplay(delta).recordCommit(previous, maintainedCompanionIds);
     delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     return status;
   }

@@ -126,7 +126,7 @@ public final class ImageDecoder {
     addPartitions(entry);
     PartitionIndex index = PartitionIndex.EMPTY;
     for (ImageEntry.PartitionEntry partition : entry.getPartitionsList()) {
-      if (!partition.getRecycled()) {
+      if (!partition.getRecycled() && partition.getDefinition().getCompanionId() == 0) {
         index = index.plus(new PartitionIndex.Entry(partition.getId(), partition.getDefinition()));
       }
     }
@@ -137,7 +137,8 @@ public final class ImageDecoder {
             entry.getName(),
             entry.getDefinition(),
             index,
-            entry.getEvents());
+            entry.getEvents(),
+            List.copyOf(entry.getCompanionsList()));
     catalog = entry.getRecycled() ? catalog.withTable(table) : catalog.linkTable(table);
   }
 

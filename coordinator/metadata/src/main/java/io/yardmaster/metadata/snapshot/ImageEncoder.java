@@ -129,6 +129,7 @@ public final class ImageEncoder {
             .setDatabaseId(table.databaseId())
             .setName(table.name())
             .setDefinition(table.definition())
+            .addAllCompanions(table.companions())
             .setRecycled(catalog.recycleBin().containsKey(table.id()));
     if (!table.events().equals(TableEvents.getDefaultInstance())) {
       entry.setEvents(table.events());

@@ -1,10 +1,12 @@
 package io.yardmaster.simulator.check;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
@@ -29,6 +31,7 @@ import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +45,7 @@ final class JournalChecker {
   private final Scheduler scheduler;
   private final NodeEvidence evidence;
   private final PreconditionChecker preconditions;
+  private final IndexChecker indexes;
   private final MemoryStore store = new MemoryStore();
 
   /** The latest outcome of each transaction, which never says VISIBLE. */
@@ -51,12 +55,14 @@ final class JournalChecker {
   private final Map<String, Long> txnIdsByLabel = new HashMap<>();
   private final Map<Long, String> mastersByEpoch = new HashMap<>();
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
+  private final SetMultimap<Long, Long> tabletIdsBySegmentId = HashMultimap.create();
   private final Set<Long> discardedTxnIds = new HashSet<>();
   private final Set<Long> forcedTxnIds = new HashSet<>();
   private final Set<Long> journaledTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
 
-  JournalChecker(Scheduler scheduler, NodeEvidence evidence) {
+  JournalChecker(Scheduler scheduler, NodeEvidence evidence, IndexChecker indexes) {
+    this.indexes = indexes;
     this.scheduler = scheduler;
     this.evidence = evidence;
     preconditions = new PreconditionChecker(scheduler);
@@ -116,6 +122,7 @@ final class JournalChecker {
       checkVisibleVersions(before);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
+        indexes.checkCatalog(before, image);
       } else {
         scheduler.incrementCounter("record refused: " + record.getKindCase());
       }
@@ -139,6 +146,12 @@ final class JournalChecker {
       case DISCARD_LOST_ROWS_TXN_ID -> discardedTxnIds.add(record.getDiscardLostRowsTxnId());
       case COMMAND -> {
         checkRecycledPrecommits(before);
+        image.partitions().tailMap(before.nextId()).values().stream()
+            .filter(Companions::isSegment)
+            .forEach(
+                segment ->
+                    tabletIdsBySegmentId.putAll(
+                        segment.id(), Lists.transform(segment.layout().getTablets(), Tablet::id)));
         recordForcedPurges(before, record.getCommand().getCommand());
       }
       case RAISE_FEATURE_LEVEL ->
@@ -159,6 +172,7 @@ final class JournalChecker {
                 .anyMatch(Placement::getTabletCounters)
             || record.getCommit().getPartitionsList().stream()
                 .anyMatch(write -> write.getBucketsCount() > 0)
+            || record.getCommand().getSegmentPlacementsCount() > 0
             || !record.getCommit().getRows().isEmpty();
     scheduler.checkRule(
         !isIrreversible || before.isCutOverFinal(),
@@ -235,6 +249,7 @@ final class JournalChecker {
     decisions.put(status.getTxnId(), status);
     if (state == TransactionState.COMMITTED) {
       recordVersions(status);
+      indexes.checkCommit(status, image);
     }
     if (state == TransactionState.ABORTED) {
       scheduler.incrementCounter("transaction aborted: " + status.getAbortCause());
@@ -290,7 +305,14 @@ final class JournalChecker {
           read);
     }
     Set<Long> committedTabletIds = new HashSet<>();
+    List<PartitionWrite> writes = new ArrayList<>();
     for (PartitionWrite write : commit.getPartitionsList()) {
+      if (write.getCompanionId() != 0 && !before.partitions().containsKey(write.getPartitionId())) {
+        scheduler.incrementCounter("index: commit after its segment's purge");
+        committedTabletIds.addAll(tabletIdsBySegmentId.get(write.getPartitionId()));
+        continue;
+      }
+      writes.add(write);
       Partition partition = before.getPartition(write.getPartitionId());
       scheduler.checkRule(
           partition.created() && isLive(before, partition),
@@ -326,7 +348,7 @@ final class JournalChecker {
         txnId,
         evidence.getWrittenTabletIds(txnId),
         committedTabletIds);
-    if (commit.getPartitionsList().stream()
+    if (writes.stream()
             .map(write -> before.getPartition(write.getPartitionId()).hasTabletCounters())
             .distinct()
             .count()

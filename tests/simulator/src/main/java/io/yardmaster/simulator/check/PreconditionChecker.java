@@ -22,6 +22,7 @@ record PreconditionChecker(Scheduler scheduler) {
             || (commit.getOtherTableIdsCount() == 0
                 && commit.getResolvedNamesCount() == 0
                 && commit.getPredecessorTxnId() == 0
+                && commit.getMaintainedCompanionIdsCount() == 0
                 && commit.getJobUpdatesCount() == 0),
         Rule.S14,
         "%s was journaled at feature level %d",

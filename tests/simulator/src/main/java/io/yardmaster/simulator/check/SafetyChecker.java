@@ -34,13 +34,15 @@ public final class SafetyChecker {
   private final Scheduler scheduler;
   private final NodeEvidence evidence = new NodeEvidence();
   private final JournalChecker journal;
+  private final IndexChecker indexes;
   private final Map<ItemKey, ColumnBatch> writtenBatches = new HashMap<>();
 
   private record ItemKey(long txnId, long tabletId, int sequence) {}
 
   public SafetyChecker(Scheduler scheduler) {
     this.scheduler = scheduler;
-    journal = new JournalChecker(scheduler, evidence);
+    indexes = new IndexChecker(scheduler);
+    journal = new JournalChecker(scheduler, evidence, indexes);
   }
 
   /** Returns the state after every committed entry, which no coordinator need have applied yet. */
@@ -88,6 +90,7 @@ public final class SafetyChecker {
   }
 
   private void checkWrite(WriteRowsRequest write) {
+    indexes.recordRequest(write);
     for (WriteItem item : write.getItemsList()) {
       if (!item.hasBatch() && journal.wereLostRowsDiscarded(write.getTxnId())) {
         continue;

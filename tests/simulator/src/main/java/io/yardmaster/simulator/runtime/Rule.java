@@ -19,6 +19,7 @@ public enum Rule {
   S14,
   S15,
   UPSERT_ORDER,
+  INDEX,
   REPLAY,
   CONVERGENCE,
   NO_EXCEPTION

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 public final class Workload {
   private static final int MAX_BUCKET_COUNT = 3;
   private static final int MAX_BURST_SIZE = 8;
+  private static final String TABLE_NAME_PREFIX = "table";
 
   private final Scheduler scheduler;
   private final Scenario scenario;
@@ -65,7 +66,13 @@ public final class Workload {
             scenario.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT));
     queries = new QueryClient(scheduler, client, history, new ScanPruner());
     tableNames =
-        IntStream.range(0, scenario.tableCount()).mapToObj(number -> "table" + number).toList();
+        IntStream.range(0, scenario.tableCount())
+            .mapToObj(number -> TABLE_NAME_PREFIX + number)
+            .toList();
+  }
+
+  static boolean isOwnTable(String tableName) {
+    return tableName.startsWith(TABLE_NAME_PREFIX);
   }
 
   public void addNodesAndDatabase() {
