@@ -1,5 +1,6 @@
 package io.yardmaster.planner.plan;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
@@ -36,6 +37,39 @@ public sealed interface LogicalPlan {
       case Shared shared -> List.of(shared.input());
       case Join join -> List.of(join.left(), join.right());
       case UnionAll union -> union.inputs();
+    };
+  }
+
+  /**
+   * Returns this operator over other {@code inputs} of the same types, or itself if they are the
+   * same objects. Its estimate falls in proportion to the input whose estimate falls most.
+   */
+  default LogicalPlan withInputs(List<LogicalPlan> inputs) {
+    List<LogicalPlan> oldInputs = getInputs();
+    if (Equivalence.identity().<LogicalPlan>pairwise().equivalent(oldInputs, inputs)) {
+      return this;
+    }
+    double ratio = 1;
+    for (int index = 0; index < inputs.size(); index++) {
+      double oldRowCount = Math.max(1, oldInputs.get(index).estimatedRowCount());
+      ratio = Math.min(ratio, Math.max(1, inputs.get(index).estimatedRowCount()) / oldRowCount);
+    }
+    double rowCount = estimatedRowCount() * ratio;
+    LogicalPlan input = inputs.getFirst();
+    return switch (this) {
+      case Scan _, Values _ -> throw new IllegalArgumentException("A leaf has no inputs");
+      case Filter filter -> new Filter(input, filter.predicate(), rowCount);
+      case Project project -> new Project(input, project.expressions());
+      case Aggregate aggregate ->
+          new Aggregate(input, aggregate.groupColumns(), aggregate.calls(), rowCount);
+      case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
+      case Window window ->
+          new Window(input, window.partitionColumns(), window.orderKeys(), window.calls());
+      case Explode explode -> new Explode(input, explode.generator(), explode.outer(), rowCount);
+      case Shared shared -> new Shared(shared.id(), shared.cause(), input);
+      case Join join ->
+          new Join(join.kind(), input, inputs.getLast(), join.keys(), join.residual(), rowCount);
+      case UnionAll _ -> new UnionAll(List.copyOf(inputs));
     };
   }
 

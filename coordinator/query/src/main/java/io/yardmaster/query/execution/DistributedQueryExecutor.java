@@ -1,5 +1,7 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -20,6 +22,8 @@ import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.lookup.LookUpHistory;
+import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
@@ -72,6 +76,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             newestImage,
             new ScanPruner(),
             new PlanHistory(),
+            new LookUpHistory(),
             new DistributionLimits(
                 settings.get(QuerySettings.SHUFFLE_WIDTH),
                 settings.get(QuerySettings.MAX_BROADCAST_BYTES)),
@@ -99,10 +104,15 @@ public final class DistributedQueryExecutor implements QueryExecutor {
   @Override
   public List<String> explain(LogicalPlan plan, MetadataImage image) {
     boolean isHeavy = PlanCost.estimate(plan, image.catalog()).isHeavy();
-    return PlanPrinter.printPlan(
-        services.createPhysicalPlan(plan, image, new SizeFeedback()),
-        node ->
-            node instanceof PhysicalPlan.Gather gather ? describeCacheMode(gather, isHeavy) : "");
+    List<String> lines =
+        PlanPrinter.printPlan(
+            services.createPhysicalPlan(plan, image, new SizeFeedback()),
+            node ->
+                node instanceof PhysicalPlan.Gather gather
+                    ? describeCacheMode(gather, isHeavy)
+                    : "");
+    return ImmutableList.copyOf(
+        Iterables.concat(lines, LookUpPlanner.describeLookUps(plan, image)));
   }
 
   private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {

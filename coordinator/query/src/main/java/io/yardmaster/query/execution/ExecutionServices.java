@@ -6,6 +6,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
+import io.yardmaster.query.lookup.LookUpHistory;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
@@ -22,6 +23,7 @@ record ExecutionServices(
     Supplier<MetadataImage> newestImage,
     ScanPruner pruner,
     PlanHistory planHistory,
+    LookUpHistory lookUpHistory,
     DistributionLimits distributionLimits,
     long maxGatherBytes,
     long resultBufferBytes,

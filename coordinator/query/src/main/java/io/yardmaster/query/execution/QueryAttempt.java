@@ -60,7 +60,7 @@ final class QueryAttempt implements AutoCloseable {
 
   /**
    * Computes the start of the result. A small result is then complete, so a failure anywhere in it
-   * comes before the client has seen a row. Only this method throws {@link LargeInputException}.
+   * comes before the client has seen a row. No later call throws {@link LargeInputException}.
    */
   void fillBuffer() {
     computeBroadcasts(plan);
@@ -76,6 +76,29 @@ final class QueryAttempt implements AutoCloseable {
       }
     }
     resources.finishResult();
+  }
+
+  /**
+   * Returns the whole result instead of {@link #fillBuffer}, or null as soon as it exceeds a limit.
+   * The query keeps its permit, and the batches outlive the attempt.
+   */
+  @Nullable List<Batch> tryReadAllRows(long maxRowCount, long maxByteCount) {
+    computeBroadcasts(plan);
+    root = createOperator(plan, null);
+    MemoryReservation reservation = resources.createReservation();
+    List<Batch> batches = new ArrayList<>();
+    long rowCount = 0;
+    long byteCount = 0;
+    for (Batch batch = computeBatch(); batch != null; batch = computeBatch()) {
+      rowCount += batch.getRowCount();
+      byteCount += BatchCodec.getEncodedSize(batch);
+      if (rowCount > maxRowCount || byteCount > maxByteCount) {
+        return null;
+      }
+      reservation.resize(byteCount);
+      batches.add(batch.compact());
+    }
+    return batches;
   }
 
   @Nullable Batch readBatch() {

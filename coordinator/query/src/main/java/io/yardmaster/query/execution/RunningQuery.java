@@ -1,5 +1,9 @@
 package io.yardmaster.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Permit;
@@ -15,6 +19,7 @@ import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
+import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanShape;
@@ -26,6 +31,9 @@ import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.store.ViewScanner;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +52,8 @@ final class RunningQuery implements QueryResult {
   private final RequestControl control;
   private final QueryPermit permit;
   private final RetryPolicy retryPolicy;
-  private final PlanHistory.Expectation expectation;
-  private final SizeFeedback feedback;
+  private final LookUpInputs lookUpInputs;
+  private final LookUpPlanner lookUps;
   private final PlanCost cost;
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
@@ -63,11 +71,8 @@ final class RunningQuery implements QueryResult {
     this.retryPolicy = new RetryPolicy(control, admission.getMemory(MemoryShare.QUERIES));
     this.cost = PlanCost.estimate(plan, image.catalog());
     this.dispatchContext = createDispatchContext(image);
-    this.expectation = services.planHistory().getExpectation(PlanShape.computeHash(plan));
-    this.feedback = SizeFeedback.fromLargeIndexes(plan, expectation.largeOperatorIndexes());
-    if (expectation.isLongComputation()) {
-      control.markLongComputation();
-    }
+    this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), this::tryReadInput);
+    this.lookUpInputs = new LookUpInputs(services.distributionLimits().maxBroadcastBytes());
   }
 
   @Override
@@ -94,7 +99,10 @@ final class RunningQuery implements QueryResult {
 
   @Override
   public List<String> describeExecution() {
-    return attempt == null ? List.of() : attempt.describeExecution();
+    return attempt == null
+        ? List.of()
+        : ImmutableList.copyOf(
+            Iterables.concat(attempt.describeExecution(), lookUpInputs.describeExecution()));
   }
 
   @Override
@@ -115,11 +123,11 @@ final class RunningQuery implements QueryResult {
   }
 
   private @Nullable Batch readBatch() {
-    return (attempt == null ? runAttempts() : attempt).readBatch();
+    return (attempt == null ? startResult() : attempt).readBatch();
   }
 
   /** Returns the first attempt that computes the start of the result. */
-  private QueryAttempt runAttempts() {
+  private QueryAttempt startResult() {
     cost.checkLimits(
         services
             .shared()
@@ -133,9 +141,52 @@ final class RunningQuery implements QueryResult {
           control.awaitPermit(
               control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getPermitBytes()));
     }
+    try {
+      runAttempts(lookUps.rewritePlan(plan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
+      lookUps.recordSuccess();
+    } catch (LargeInputException _) {
+      services.restartCounter().increment();
+      runAttempts(plan, QueryAttempt::fillBuffer, _ -> false);
+    }
+    return requireNonNull(attempt);
+  }
+
+  /** Returns all rows of a join input, or null if the join must run as planned. */
+  private @Nullable List<Batch> tryReadInput(LogicalPlan input) {
+    AtomicReference<@Nullable List<Batch>> rows = new AtomicReference<>();
+    try {
+      runAttempts(
+          input, current -> rows.set(lookUpInputs.tryReadRows(current)), lookUps::revokeIfRequired);
+      requireNonNull(attempt).close();
+    } catch (YardmasterException e) {
+      // The whole plan may never evaluate the failing row, and may spill or shuffle.
+      if (e.getCode() != ErrorCode.EVALUATION_ERROR && e.getCode() != ErrorCode.MEMORY_LIMIT) {
+        throw e;
+      }
+    }
+    return rows.get();
+  }
+
+  /**
+   * Applies {@code action} to new attempts of {@code logicalPlan} until one succeeds, which stays
+   * open.
+   *
+   * @param isFatalIfLarge selects the operators whose {@link LargeInputException} is thrown
+   */
+  private void runAttempts(
+      LogicalPlan logicalPlan,
+      Consumer<QueryAttempt> action,
+      Predicate<LogicalPlan> isFatalIfLarge) {
+    PlanHistory.Expectation expectation =
+        services.planHistory().getExpectation(PlanShape.computeHash(logicalPlan));
+    SizeFeedback feedback =
+        SizeFeedback.fromLargeIndexes(logicalPlan, expectation.largeOperatorIndexes());
+    if (expectation.isLongComputation()) {
+      control.markLongComputation();
+    }
     while (true) {
       PhysicalPlan physicalPlan =
-          services.createPhysicalPlan(plan, dispatchContext.image(), feedback);
+          services.createPhysicalPlan(logicalPlan, dispatchContext.image(), feedback);
       AttemptResources resources =
           new AttemptResources(
               services.shared(),
@@ -155,14 +206,22 @@ final class RunningQuery implements QueryResult {
               retryPolicy);
       attempt = current;
       try {
-        current.fillBuffer();
+        if (lookUpInputs.getRetainedBytes() > 0) {
+          resources.createReservation().resize(lookUpInputs.getRetainedBytes());
+        }
+        action.accept(current);
         services
             .planHistory()
-            .recordRun(expectation, control.getComputeNanos(), feedback.listLargeIndexes(plan));
-        return current;
+            .recordRun(
+                expectation, control.getComputeNanos(), feedback.listLargeIndexes(logicalPlan));
+        return;
       } catch (RuntimeException e) {
         current.close();
-        prepareRestart(services.shared().memory().translateFailure(e), physicalPlan, resources);
+        if (e instanceof LargeInputException large && isFatalIfLarge.test(large.getOperator())) {
+          throw e;
+        }
+        prepareRestart(
+            services.shared().memory().translateFailure(e), physicalPlan, feedback, resources);
         services.restartCounter().increment();
       }
     }
@@ -183,7 +242,10 @@ final class RunningQuery implements QueryResult {
 
   /** Throws {@code failure} unless another attempt may succeed. */
   private void prepareRestart(
-      RuntimeException failure, PhysicalPlan failedPlan, AttemptResources resources) {
+      RuntimeException failure,
+      PhysicalPlan failedPlan,
+      SizeFeedback feedback,
+      AttemptResources resources) {
     switch (failure) {
       case LargeInputException e -> feedback.markLarge(e.getOperator());
       case QueryPermit.NotGrantedException _ -> permit.awaitGrant();

@@ -30,15 +30,15 @@ import org.jspecify.annotations.Nullable;
 /** Decides where each operator of a logical plan runs, for the partitions of one image. */
 public final class Fragmenter {
   /** A join input with a higher estimate is not even tried as a broadcast. */
-  private static final double MAX_BROADCAST_ROW_COUNT = 100_000;
+  public static final int MAX_BROADCAST_ROW_COUNT = 100_000;
 
   /** Bounds the copies of one broadcast that the coordinator queues at once. */
   private static final long MAX_TOTAL_BROADCAST_BYTES = 64 << 20;
 
   /** So few rows are cheaper to join on the coordinator than to send the other input to. */
-  private static final double MAX_GATHERED_PROBE_ROW_COUNT = 1_000;
+  public static final double MAX_GATHERED_PROBE_ROW_COUNT = 1_000;
 
-  private static final long MAX_DIMENSION_ROW_COUNT = 20_000;
+  public static final long MAX_DIMENSION_ROW_COUNT = 20_000;
 
   private final ScanPlanner scanPlanner;
   private final DistributionLimits limits;

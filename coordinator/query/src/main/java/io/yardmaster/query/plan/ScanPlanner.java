@@ -11,7 +11,6 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.pruning.ScanPruner;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,30 +54,17 @@ final class ScanPlanner {
   }
 
   /**
-   * Returns an upper bound on the rows of a plan that only filters and projects a table or the
-   * result of a LIMIT. For any other plan, and above {@code maxRowCount}, returns some higher
-   * number.
+   * Returns an upper bound on the rows of a plan that only filters and projects a table, literal
+   * rows or the result of a LIMIT. For any other plan, and above {@code maxRowCount}, returns some
+   * higher number.
    */
   long computeRowCountBound(LogicalPlan plan, long maxRowCount) {
     return switch (plan) {
       case LogicalPlan.Filter _, LogicalPlan.Project _ ->
           computeRowCountBound(plan.getInputs().getFirst(), maxRowCount);
       case LogicalPlan.Sort sort -> sort.limit().orElse(Long.MAX_VALUE);
-      case LogicalPlan.Scan scan -> {
-        long rowCount = 0;
-        Iterator<PartitionIndex.Entry> entries =
-            image
-                .catalog()
-                .getTable(scan.tableId())
-                .viewAreaOf(scan.partitionNames())
-                .partitions()
-                .getEntries()
-                .iterator();
-        while (entries.hasNext() && rowCount <= maxRowCount) {
-          rowCount += image.getPartition(entries.next().id()).rowCount();
-        }
-        yield rowCount;
-      }
+      case LogicalPlan.Scan scan -> StoredRows.countRows(image, scan, maxRowCount);
+      case LogicalPlan.Values values -> (long) values.estimatedRowCount();
       default -> Long.MAX_VALUE;
     };
   }

@@ -156,7 +156,7 @@ final class RandomPlanGenerator {
       // A selective first key keeps nested joins small.
       int rightColumn =
           keys.isEmpty() && right instanceof LogicalPlan.Scan
-              ? TestWarehouse.ID
+              ? pickOne(List.of(TestWarehouse.ID, TestWarehouse.ID, TestWarehouse.DAY))
               : pickColumn(right);
       keys.add(
           PlanNode.Join.Key.newBuilder()

@@ -98,6 +98,7 @@ class RandomPlanTest {
             TestWarehouse.createRanges(compositeBounds),
             List.of(ID, DAY),
             4),
+        warehouse.createTable("by_first_key", List.of(HUB), lists, List.of(DAY), 4),
         warehouse.createTable("listed_random", List.of(HUB), lists, List.of(), 3));
   }
 

@@ -1,0 +1,185 @@
+package io.yardmaster.query.lookup;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.LogicalPlan.Join;
+import io.yardmaster.planner.plan.LogicalPlan.Project;
+import io.yardmaster.query.plan.Fragmenter;
+import io.yardmaster.query.plan.PlanShape;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the joins of one query while it runs. An input that turns out small becomes literal
+ * rows, and its keys become a condition on the other input's scans. The result is an ordinary plan,
+ * which is pruned, classified and cached like any other. Confined to the query's thread.
+ */
+public final class LookUpPlanner {
+  /** Runs a part of the query at the query's versions. */
+  public interface InputRunner {
+    /** Returns all rows of {@code input}, or null if they are too many for a broadcast. */
+    @Nullable List<Batch> tryReadRows(LogicalPlan input);
+  }
+
+  /** Bounds the round trips and the wasted scans of a query with many joins. */
+  private static final int MAX_RUN_COUNT = 8;
+
+  private final LookUpSelector selector;
+  private final LookUpHistory history;
+  private final InputRunner runner;
+
+  /** The inputs that the coordinator must hold, each with the shape of its look-up. */
+  private final IdentityHashMap<LogicalPlan, Long> shapesByLocalInput = new IdentityHashMap<>(2);
+
+  /** The rewritten joins whose rows arise on the coordinator. */
+  private final Set<LogicalPlan> localJoins = Sets.newIdentityHashSet();
+
+  private final List<Long> appliedShapes = new ArrayList<>();
+  private int runCount;
+
+  public LookUpPlanner(MetadataImage image, LookUpHistory history, InputRunner runner) {
+    this.selector = new LookUpSelector(image);
+    this.history = history;
+    this.runner = runner;
+  }
+
+  /** Returns the lines by which EXPLAIN names the look-ups that a run would try first. */
+  public static List<String> describeLookUps(LogicalPlan plan, MetadataImage image) {
+    List<String> lines = new ArrayList<>();
+    if (plan instanceof Join join) {
+      LookUpSelector selector = new LookUpSelector(image);
+      for (boolean isLeftSmall : listSides(join)) {
+        LookUp lookUp = new LookUp(join, isLeftSmall);
+        if (selector.isWorthTrying(lookUp)) {
+          lines.add(
+              "LookUp in %s with the keys of %s, if those are few"
+                  .formatted(
+                      selector.listTableNames(lookUp.getLargeInput()),
+                      selector.listTableNames(lookUp.getSmallInput())));
+        }
+      }
+    }
+    if (!(plan instanceof LogicalPlan.Shared)) {
+      plan.getInputs().forEach(input -> lines.addAll(describeLookUps(input, image)));
+    }
+    return lines;
+  }
+
+  /** Returns a plan with the same rows as {@code plan}, or {@code plan} itself. */
+  public LogicalPlan rewritePlan(LogicalPlan plan) {
+    return switch (plan) {
+      case LogicalPlan.Shared _, LogicalPlan.Scan _, LogicalPlan.Values _ -> plan;
+      case Join join -> rewriteJoin(join);
+      case Project project when project.input() instanceof Join join ->
+          addProject(rewriteJoin(join), project);
+      default -> plan.withInputs(List.copyOf(Lists.transform(plan.getInputs(), this::rewritePlan)));
+    };
+  }
+
+  /**
+   * Declares that {@code operator} of a rewritten plan has exceeded its size limit. Returns true if
+   * the original plan must run instead, because the rewritten one cannot move it to the nodes.
+   */
+  public boolean revokeIfRequired(LogicalPlan operator) {
+    Long shape = shapesByLocalInput.get(operator);
+    if (shape != null) {
+      appliedShapes.remove(shape);
+      history.recordFailure(shape);
+    }
+    return shape != null;
+  }
+
+  /** Declares that the query has computed the start of its result. */
+  public void recordSuccess() {
+    appliedShapes.forEach(history::recordSuccess);
+  }
+
+  private LogicalPlan rewriteJoin(Join original) {
+    Join join = original;
+    for (boolean isLeftSmall : listSides(original)) {
+      join =
+          (Join)
+              join.withInputs(
+                  isLeftSmall
+                      ? List.of(rewritePlan(join.left()), join.right())
+                      : List.of(join.left(), rewritePlan(join.right())));
+      LookUp lookUp = new LookUp(join, isLeftSmall);
+      LogicalPlan rewritten = selector.isWorthTrying(lookUp) ? tryLookUp(lookUp) : null;
+      if (rewritten != null) {
+        return rewritten;
+      }
+    }
+    // A join with rows on the coordinator would bring all of its other input there.
+    boolean gathersLargeInput = hasLocalJoin(join) && isExpectedLarge(join.right());
+    return gathersLargeInput ? original : join;
+  }
+
+  private @Nullable LogicalPlan tryLookUp(LookUp lookUp) {
+    long shape = 2 * PlanShape.computeHash(lookUp.join()) + (lookUp.isLeftSmall() ? 1 : 0);
+    if (runCount == MAX_RUN_COUNT || !history.tryBeginAttempt(shape)) {
+      return null;
+    }
+    runCount++;
+    List<Batch> batches = runner.tryReadRows(lookUp.getSmallInput());
+    LogicalPlan rewritten =
+        batches == null
+            ? null
+            : tryJoinRows(lookUp, new SmallInput(lookUp.getSmallInput().types(), batches), shape);
+    if (rewritten == null) {
+      history.recordFailure(shape);
+    } else {
+      appliedShapes.add(shape);
+    }
+    return rewritten;
+  }
+
+  private @Nullable LogicalPlan tryJoinRows(LookUp lookUp, SmallInput rows, long shape) {
+    LogicalPlan restricted = lookUp.restrictLargeInput(rows);
+    if (!lookUp.canBroadcast() && isExpectedLarge(restricted)) {
+      return null;
+    }
+    LogicalPlan large = rewritePlan(restricted);
+    LogicalPlan small = rows.toPlan();
+    LogicalPlan join = lookUp.createJoin(small, large);
+    shapesByLocalInput.put(lookUp.canBroadcast() ? small : large, shape);
+    if (!lookUp.canBroadcast() || large instanceof LogicalPlan.Values) {
+      localJoins.add(join instanceof Project project ? project.input() : join);
+    }
+    return join;
+  }
+
+  /** Merges the projection of a swapped join, which would hide the join from an aggregate. */
+  private static LogicalPlan addProject(LogicalPlan join, Project project) {
+    if (!(join instanceof Project(LogicalPlan swapped, List<Expr> columns))) {
+      return project.withInputs(List.of(join));
+    }
+    return new Project(
+        swapped,
+        project.expressions().stream()
+            .map(output -> output.replaceColumns(column -> columns.get(column.index())))
+            .toList());
+  }
+
+  private boolean hasLocalJoin(LogicalPlan plan) {
+    return !localJoins.isEmpty()
+        && (localJoins.contains(plan) || Iterables.any(plan.getInputs(), this::hasLocalJoin));
+  }
+
+  private static boolean isExpectedLarge(LogicalPlan plan) {
+    return plan.estimatedRowCount() > Fragmenter.MAX_BROADCAST_ROW_COUNT;
+  }
+
+  /** Returns the values of {@link LookUp#isLeftSmall}, the smaller estimate first. */
+  private static List<Boolean> listSides(Join join) {
+    boolean isLeftSmaller = join.left().estimatedRowCount() < join.right().estimatedRowCount();
+    return List.of(isLeftSmaller, !isLeftSmaller);
+  }
+}
