@@ -1,7 +1,9 @@
 package io.yardmaster.query.execution;
 
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.view.StageViews;
+import org.jspecify.annotations.Nullable;
 
 /** How the result cache can serve one stage. */
 sealed interface CacheMode {
@@ -16,7 +18,11 @@ sealed interface CacheMode {
   /**
    * {@code isHeavy} is {@link PlanCost#isHeavy}: such expressions run only under a query's permit.
    */
-  static CacheMode selectMode(FragmentTemplate template, boolean isCacheEnabled, boolean isHeavy) {
+  static CacheMode selectMode(
+      FragmentTemplate template,
+      LogicalPlan.@Nullable Aggregate consumer,
+      boolean isCacheEnabled,
+      boolean isHeavy) {
     if (!isCacheEnabled) {
       return new Uncached("the cache is turned off");
     }
@@ -29,7 +35,8 @@ sealed interface CacheMode {
     if (isHeavy) {
       return new SingleVersion("its expressions are too costly to evaluate for each load");
     }
-    StageViews views = StageViews.analyze(template.getRoot(), template.getBroadcastRows());
+    StageViews views =
+        StageViews.analyze(template.getRoot(), template.getBroadcastRows(), consumer);
     String reason = views.getUnsupportedReason();
     return reason == null ? new Incremental(views) : new SingleVersion(reason);
   }

@@ -106,7 +106,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     boolean isHeavy = PlanCost.estimate(plan, image.catalog()).isHeavy();
     List<String> lines =
         PlanPrinter.printPlan(
-            services.createPhysicalPlan(plan, image, new SizeFeedback()),
+            services.createPhysicalPlan(plan, image, new SizeFeedback(), /* usesCache= */ true),
             node ->
                 node instanceof PhysicalPlan.Gather gather
                     ? describeCacheMode(gather, isHeavy)
@@ -121,6 +121,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             gather.input(),
             broadcast -> PlanNode.Values.newBuilder().addAllTypes(broadcast.getTypes()).build(),
             PhysicalPlan.TableScan::partitions);
-    return CacheMode.selectMode(template, services.resultCache() != null, isHeavy).describeMode();
+    return CacheMode.selectMode(template, null, services.resultCache() != null, isHeavy)
+        .describeMode();
   }
 }

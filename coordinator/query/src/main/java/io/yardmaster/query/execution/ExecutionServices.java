@@ -32,7 +32,10 @@ record ExecutionServices(
     LookUpCache lookUpCache,
     ConstantTimes constantTimes,
     Counter restartCounter) {
-  PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {
-    return new Fragmenter(image, pruner, distributionLimits, feedback).createPhysicalPlan(plan);
+  PhysicalPlan createPhysicalPlan(
+      LogicalPlan plan, MetadataImage image, SizeFeedback feedback, boolean usesCache) {
+    return new Fragmenter(
+            image, pruner, distributionLimits, feedback, usesCache && resultCache != null)
+        .createPhysicalPlan(plan);
   }
 }

@@ -186,7 +186,7 @@ final class RunningQuery implements QueryResult {
     }
     while (true) {
       PhysicalPlan physicalPlan =
-          services.createPhysicalPlan(logicalPlan, dispatchContext.image(), feedback);
+          services.createPhysicalPlan(logicalPlan, dispatchContext.image(), feedback, usesCache());
       AttemptResources resources =
           new AttemptResources(
               services.shared(),
@@ -227,10 +227,14 @@ final class RunningQuery implements QueryResult {
     }
   }
 
+  private boolean usesCache() {
+    return options.resultCacheEnabled() && !bypassesCache;
+  }
+
   /** Returns null if the query bypasses the cache. */
   private @Nullable Supplier<CacheReader> createCacheReaders(AttemptResources resources) {
     ResultCache cache = services.resultCache();
-    if (cache == null || !options.resultCacheEnabled() || bypassesCache) {
+    if (cache == null || !usesCache()) {
       return null;
     }
     MetadataImage image = dispatchContext.image();

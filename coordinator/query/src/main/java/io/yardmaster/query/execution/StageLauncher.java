@@ -95,7 +95,12 @@ final class StageLauncher {
               sources.add(PartitionSource.PRUNED, scan.partitions().size() - selected.size());
               return selected;
             });
-    CacheMode mode = CacheMode.selectMode(template, cacheReaders != null, isHeavy);
+    CacheMode mode =
+        CacheMode.selectMode(
+            template,
+            stateMerge == null ? null : stateMerge.getMerge(),
+            cacheReaders != null,
+            isHeavy);
     profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
     StageContext context =
         new StageContext(template, resources.getScanHistory().findProfile(template), bytes);

@@ -25,6 +25,10 @@ final class StateMerge {
     this.merge = merge;
   }
 
+  LogicalPlan.Aggregate getMerge() {
+    return merge;
+  }
+
   /** Called while the stage opens, with the states of all its partitions. */
   boolean tryMergeStates(
       List<ViewLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {

@@ -20,6 +20,7 @@ import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.PhysicalPlan.Operation;
 import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.query.view.WindowTotals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,8 +46,16 @@ public final class Fragmenter {
   private final SizeFeedback feedback;
   private final int workerCount;
 
+  /** Whether to prefer plans that views maintain to those with the cheapest scans. */
+  private final boolean usesViews;
+
   public Fragmenter(
-      MetadataImage image, ScanPruner pruner, DistributionLimits limits, SizeFeedback feedback) {
+      MetadataImage image,
+      ScanPruner pruner,
+      DistributionLimits limits,
+      SizeFeedback feedback,
+      boolean usesViews) {
+    this.usesViews = usesViews;
     this.scanPlanner = new ScanPlanner(image, pruner);
     this.limits = limits;
     this.feedback = feedback;
@@ -112,6 +121,11 @@ public final class Fragmenter {
       return distribute(sort.input(), false).gatherRows(null).addOperator(sort);
     }
 
+    LogicalPlan pageWithTotals =
+        usesViews ? feedback.rewriteOnce(sort, () -> WindowTotals.tryRewrite(sort)) : null;
+    if (pageWithTotals != null) {
+      return distribute(pageWithTotals, false);
+    }
     long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit().getAsLong());
     Sort partial = new Sort(sort.input(), sort.keys(), 0, OptionalLong.of(rowCount));
     return gatherBranches(
@@ -172,16 +186,22 @@ public final class Fragmenter {
     return aggregateRows(distribute(aggregate.input(), isLarge), aggregate, isLarge);
   }
 
-  /** Nodes count the values of percentiles, unless that has exceeded their memory. */
+  /**
+   * Nodes count the values of percentiles, unless that has exceeded their memory. Floating-point
+   * values may never repeat, so they are counted only for a view, and only while they are few.
+   */
   private Subplan aggregateOnCoordinator(Subplan input, Aggregate aggregate) {
     if (!input.isDistributed()
         || feedback.isLarge(aggregate)
-        || !SplitAggregate.canCountValues(aggregate)) {
+        || !SplitAggregate.canCountValues(aggregate, /* includesFloats= */ usesViews)) {
       return addAggregate(input.gatherRows(null), aggregate);
     }
     feedback.addEagerAggregation(aggregate);
     SplitAggregate split = SplitAggregate.split(aggregate);
-    return addAggregate(addAggregate(input, split.partial()).gatherRows(null), split.merge());
+    boolean hasFloats = !SplitAggregate.canCountValues(aggregate, /* includesFloats= */ false);
+    return addAggregate(
+        addAggregate(input, split.partial()).gatherRows(hasFloats ? aggregate : null),
+        split.merge());
   }
 
   private Subplan aggregateRows(Subplan input, Aggregate aggregate, boolean isLarge) {

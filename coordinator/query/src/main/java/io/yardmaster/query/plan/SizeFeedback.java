@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators of one query's plan that an execution found to be large.
@@ -22,6 +24,7 @@ public final class SizeFeedback {
       Collections.newSetFromMap(new IdentityHashMap<>(2));
 
   private final List<LogicalPlan> eagerAggregates = new ArrayList<>();
+  private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrites = new IdentityHashMap<>(2);
 
   /** Returns the feedback of an earlier plan of the same shape; see {@link #listLargeIndexes}. */
   public static SizeFeedback fromLargeIndexes(LogicalPlan plan, Set<Integer> largeIndexes) {
@@ -55,6 +58,13 @@ public final class SizeFeedback {
    */
   public boolean revokeEagerAggregations() {
     return largeOperators.addAll(eagerAggregates);
+  }
+
+  /**
+   * Every attempt gets the same result for {@code operator}, whose parts can be marked as large.
+   */
+  @Nullable LogicalPlan rewriteOnce(LogicalPlan operator, Supplier<@Nullable LogicalPlan> rewrite) {
+    return rewrites.computeIfAbsent(operator, _ -> rewrite.get());
   }
 
   void addEagerAggregation(LogicalPlan aggregate) {

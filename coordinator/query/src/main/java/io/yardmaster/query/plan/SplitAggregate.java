@@ -31,17 +31,17 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
   }
 
   /**
-   * Returns whether the only calls that nodes lack are percentiles of integers or decimals.
-   * Floating-point values rarely repeat, so counting them would save nothing.
+   * Returns whether the only calls that nodes lack are percentiles of integers or decimals, or with
+   * {@code includesFloats} of any number.
    */
-  static boolean canCountValues(Aggregate aggregate) {
+  static boolean canCountValues(Aggregate aggregate, boolean includesFloats) {
     return Iterables.all(
         aggregate.calls(),
         call ->
             isNodeCall(call)
                 || (isPercentile(call)
                     && aggregate.input() instanceof LogicalPlan.Project project
-                    && hasCountableValues(call, project)));
+                    && hasCountableValues(call, project, includesFloats)));
   }
 
   /** Splits an aggregate whose calls are all supported by nodes, or are percentiles. */
@@ -129,10 +129,11 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
   }
 
   /** A digest is faster than counting values that are mostly distinct, as wide ones can be. */
-  private static boolean hasCountableValues(AggregateCall call, LogicalPlan.Project input) {
+  private static boolean hasCountableValues(
+      AggregateCall call, LogicalPlan.Project input, boolean includesFloats) {
     Predicate<DataType> isCountable =
         call.kind() == Kind.PERCENTILE
-            ? type -> !Types.isFloatingPoint(type)
+            ? type -> includesFloats || !Types.isFloatingPoint(type)
             : type -> Types.isInteger(type) && !type.equals(Types.BIGINT);
     return !Expressions.containsNode(
         input.expressions().get(call.arguments().getFirst()),

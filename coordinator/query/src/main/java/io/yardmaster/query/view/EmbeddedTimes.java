@@ -18,25 +18,27 @@ final class EmbeddedTimes {
   private EmbeddedTimes() {}
 
   /** Returns the first in the stage of {@code node}, without the inputs of its broadcasts. */
-  static Optional<Expr.Constant> findFirst(PhysicalPlan node) {
-    return listExpressions(node)
+  static Optional<Expr.Constant> findFirst(PhysicalPlan node, boolean includesProjections) {
+    return listExpressions(node, includesProjections)
         .map(TimeLiterals::findVaryingTime)
         .filter(Objects::nonNull)
         .findFirst();
   }
 
-  private static Stream<Expr> listExpressions(PhysicalPlan node) {
+  private static Stream<Expr> listExpressions(PhysicalPlan node, boolean includesProjections) {
     if (node instanceof PhysicalPlan.TableScan scan) {
       return listViewParts(scan.getConjuncts());
     }
     Stream<Expr> expressions =
         switch (((PhysicalPlan.Operation) node).operator()) {
           case LogicalPlan.Filter filter -> listViewParts(filter.predicate().getConjuncts());
-          case LogicalPlan.Project project -> project.expressions().stream();
+          case LogicalPlan.Project project when includesProjections ->
+              project.expressions().stream();
           case LogicalPlan.Join join -> Stream.ofNullable(join.residual());
           default -> Stream.empty();
         };
-    return Stream.concat(expressions, listExpressions(node.getInputs().getFirst()));
+    return Stream.concat(
+        expressions, listExpressions(node.getInputs().getFirst(), includesProjections));
   }
 
   private static Stream<Expr> listViewParts(List<Expr> conjuncts) {

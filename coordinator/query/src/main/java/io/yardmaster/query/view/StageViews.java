@@ -23,6 +23,7 @@ import io.yardmaster.query.plan.PlanNodes;
 import io.yardmaster.query.plan.SplitAggregate;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.resultcache.view.Measure;
+import io.yardmaster.resultcache.view.RangeOrder;
 import io.yardmaster.resultcache.view.ViewInput;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewPlanner;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageViews {
 
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
+  private final boolean countsDistinctValues;
 
   /** From the lowest to the stage's root. Those that the views compute are removed. */
   private final Deque<PhysicalPlan.Operation> upperOperators = new ArrayDeque<>();
@@ -59,13 +61,27 @@ public final class StageViews {
   private @Nullable PartitionScan previousPartition;
   private List<ViewLookup> previousCandidates = List.of();
 
-  private StageViews(Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+  private StageViews(
+      Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
+      boolean countsDistinctValues) {
+    this.countsDistinctValues = countsDistinctValues;
     this.broadcastRows = broadcastRows;
   }
 
   public static StageViews analyze(
       PhysicalPlan stageRoot, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
-    StageViews views = new StageViews(broadcastRows);
+    return analyze(stageRoot, broadcastRows, null);
+  }
+
+  /** {@code consumer} is the aggregate that reads the stage's rows, which may suggest a layout. */
+  public static StageViews analyze(
+      PhysicalPlan stageRoot,
+      Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
+      LogicalPlan.@Nullable Aggregate consumer) {
+    StageViews views =
+        new StageViews(
+            broadcastRows,
+            consumer != null && Iterables.any(consumer.calls(), AggregateCall::distinct));
     views.unsupportedReason = views.planStage(stageRoot);
     return views;
   }
@@ -98,7 +114,9 @@ public final class StageViews {
 
   /** Returns a time literal whose next value will need other views. */
   public Optional<Expr.Constant> findEmbeddedTime() {
-    return EmbeddedTimes.findFirst(requireNonNull(viewRoot));
+    return EmbeddedTimes.findFirst(
+        requireNonNull(viewRoot),
+        /* includesProjections= */ !requireNonNull(planner).hasTimeCases());
   }
 
   public boolean hasUpperOperators() {
@@ -200,13 +218,17 @@ public final class StageViews {
           new Measure(
               PlanNodes.encodeFunction(call.kind()), input.selectOutputs(call.arguments())));
     }
-    if (!isAppendOnly && Iterables.any(calls, Measure::isInexactSum)) {
-      return "an updated row cannot be subtracted exactly from a floating-point sum";
-    }
+
     answerTypes = aggregate.types();
     planner =
         ViewPlanner.forAggregate(
-            input, input.selectOutputs(aggregate.groupColumns()), calls, isAppendOnly);
+            input,
+            input.selectOutputs(aggregate.groupColumns()),
+            calls,
+            isAppendOnly,
+            countsDistinctValues || distinctMerge != null
+                ? RangeOrder.BY_CARDINALITY
+                : RangeOrder.LAST);
     return null;
   }
 

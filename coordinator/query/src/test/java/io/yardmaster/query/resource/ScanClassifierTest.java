@@ -140,7 +140,8 @@ class ScanClassifierTest {
             warehouse.getImage(),
             new ScanPruner(),
             new DistributionLimits(2, 1 << 20),
-            new SizeFeedback())
+            new SizeFeedback(),
+            /* usesViews= */ true)
         .createPhysicalPlan(plan);
   }
 }

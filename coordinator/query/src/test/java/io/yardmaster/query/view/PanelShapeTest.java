@@ -32,6 +32,11 @@ class PanelShapeTest {
         "SELECT COUNT(*) FROM shipments WHERE DATE(seen) = DATE($now)",
         "SELECT COUNT(*) FROM shipments WHERE seen > $now - INTERVAL 5 MINUTE OR seen IS NULL",
         "SELECT COUNT(*) FROM shipments WHERE $window AND ('All' = 'All' OR status = 'All') AND status REGEXP '^(s1|s2)$'",
+        "SELECT SUM(seen > $now - INTERVAL 5 MINUTE) FROM shipments",
+        "SELECT IF(seen < $now - INTERVAL 1 HOUR, 'old', 'new'), AVG(celsius) FROM shipments GROUP BY 1",
+        "SELECT COUNT_IF(TIMESTAMPDIFF(MINUTE, seen, $now) < 15), COUNT_IF(seen > $now) FROM shipments WHERE $window",
+        "SELECT status, PERCENTILE(celsius, 0.95) FROM shipments WHERE $window GROUP BY 1",
+        "SELECT id, COUNT(*) OVER () FROM shipments WHERE $window ORDER BY seen DESC, id LIMIT 5 OFFSET 5",
         "SELECT SUM(seen >= DATE($now)) / COUNT(*) FROM shipments",
         "SELECT $now AS time, status, COUNT(*) FROM shipments WHERE $window GROUP BY status",
         "SELECT $now AS time, status, COUNT(*) FROM shipments WHERE $window GROUP BY 1, 2",
@@ -59,7 +64,7 @@ class PanelShapeTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT SUM(seen > $now - INTERVAL 5 MINUTE) FROM shipments",
+        "SELECT SUM(grams > UNIX_TIMESTAMP($now)) FROM shipments",
         "SELECT AVG(UNIX_TIMESTAMP($now) - UNIX_TIMESTAMP(seen)) FROM shipments",
         "SELECT TIMESTAMPDIFF(HOUR, seen, $now), COUNT(*) FROM shipments GROUP BY 1",
         "SELECT COUNT(*) FROM shipments WHERE TIMESTAMPDIFF(MONTH, seen, $now) < 1",

@@ -82,7 +82,11 @@ final class ShipmentCatalog implements PlanningContext {
 
   PhysicalPlan distributePlan(LogicalPlan plan) {
     return new Fragmenter(
-            getImage(), new ScanPruner(), new DistributionLimits(4, 1 << 20), new SizeFeedback())
+            getImage(),
+            new ScanPruner(),
+            new DistributionLimits(4, 1 << 20),
+            new SizeFeedback(),
+            /* usesViews= */ true)
         .createPhysicalPlan(plan);
   }
 

@@ -195,9 +195,8 @@ ON customer = top GROUP BY 1, 2
       delimiter = '|',
       textBlock =
           """
-      SELECT SUM(celsius) FROM shipments               | floating-point sum
       SELECT id FROM shipments                         | neither an aggregate
-      SELECT MEDIAN(celsius) FROM shipments            | neither an aggregate
+      SELECT GROUP_CONCAT(status) FROM shipments       | neither an aggregate
       SELECT id FROM shipments LIMIT 3                 | LIMIT without ORDER BY
       SELECT id FROM shipments ORDER BY id LIMIT 10001 | outside 1 to 10000
       """)

@@ -242,7 +242,7 @@ final class ViewFixture {
           .isEqualTo(expected);
     }
     // The cutoff of a group without rows in one partition can precede its rows in another.
-    if (combined != null || partitions.size() == 1) {
+    if (combined != null || (partitions.size() == 1 && merged != null)) {
       assertThat(mergeAnswers(merge, List.of(requireNonNull(combined)))).isEqualTo(expected);
     }
   }

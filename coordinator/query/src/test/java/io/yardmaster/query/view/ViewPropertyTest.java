@@ -31,6 +31,13 @@ class ViewPropertyTest {
       SELECT status, COUNT(*), SUM(price), AVG(grams) FROM shipments WHERE %s GROUP BY status
       SELECT hub, customer, SUM(grams * 2), COUNT(seen) FROM shipments WHERE %s GROUP BY 1, 2
       SELECT status, MEDIAN(customer), PERCENTILE(price, 0.9), MAX(grams) FROM shipments WHERE %s GROUP BY 1
+      SELECT status, PERCENTILE(celsius, 0.95), SUM(celsius) FROM shipments WHERE %s GROUP BY 1
+      SELECT SUM(celsius), AVG(celsius * 1e9), SUM(celsius * POW(2, -900)), MIN(seen) FROM shipments WHERE %s
+      SELECT hub, SUM(celsius), COUNT(DISTINCT customer) FROM shipments WHERE %s GROUP BY 1
+      SELECT status, COUNT(*), SUM(CASE WHEN seen < '{end}' THEN grams END), SUM(seen >= '{start}') FROM shipments WHERE %s GROUP BY 1
+      SELECT MAX(IF(seen > '{start}', grams, 0)), COUNT(DISTINCT IF(seen <= '{end}', hub, NULL)), SUM(celsius) FROM shipments WHERE %s
+      SELECT id, seen BETWEEN '{start}' AND '{end}', COUNT(*) FROM shipments WHERE %s GROUP BY 1, 2 HAVING COUNT(*) > 1
+      SELECT id, COUNT(*) OVER (), grams - MAX(grams) OVER () FROM shipments WHERE %s ORDER BY seen DESC, id LIMIT 4 OFFSET 3
       SELECT DISTINCT celsius, UPPER(status) FROM shipments WHERE %s
       SELECT MIN(seen), MAX(seen), MAX(status) FROM shipments WHERE %s
       SELECT hub, MIN(seen), MAX(price), MIN(celsius), SUM(grams) FROM shipments WHERE %s GROUP BY hub
@@ -67,6 +74,8 @@ class ViewPropertyTest {
       price < 1{9}00000000000000000000000.00
       (hub <> {4} OR status LIKE '%{3}')
       customer % 3 = {3} AND grams IS NOT NULL
+      GET_JSON_STRING(CONCAT('[', NULLIF(hub, 2), ']'), '$[0]') IS NOT NULL
+      (GET_JSON_STRING(JSON_ARRAY(status), '$[0]') <> 's{3}' OR celsius IS NULL)
       id IN ({1500}, {1500})
       seen BETWEEN FROM_UNIXTIME({from}) AND FROM_UNIXTIME({to})
       seen >= '{start}' AND seen < '{end}'

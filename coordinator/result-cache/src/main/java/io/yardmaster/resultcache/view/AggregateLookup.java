@@ -1,15 +1,12 @@
 package io.yardmaster.resultcache.view;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.resultcache.run.RowRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,8 +17,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Answers an aggregate. Counts and sums come from one view for each filter. So do extrema if the
- * table only appends rows; otherwise they come from the views of {@link ExtremumLookup}s.
+ * Answers an aggregate. Counts and exact sums come from one view for each filter. So do extrema and
+ * floating-point sums if the table only appends rows; otherwise they come from the further views of
+ * {@link FloatSumLookup}s and {@link ExtremumLookup}s.
  */
 final class AggregateLookup implements ViewLookup {
   /** Bounds the working memory of a rollup of several partitions, at about 100 bytes a range. */
@@ -29,10 +27,12 @@ final class AggregateLookup implements ViewLookup {
 
   private final List<Expr> groups;
   private final List<Measure> calls;
-  private final RowLayout layout;
-  private final List<ViewReader> readers = new ArrayList<>();
+  private final MeasureReader measureReader;
+  private final List<FloatSumLookup> floatSums = new ArrayList<>();
   private final List<ExtremumLookup> extrema = new ArrayList<>();
-  private final List<ViewDefinition> views = new ArrayList<>();
+
+  /** For each filter one of {@link #measureReader}, then of each float sum and of each extremum. */
+  private final List<ViewReader> readers = new ArrayList<>();
 
   /** The aggregate's input is the union of the disjoint {@code filters} of {@code source}. */
   AggregateLookup(
@@ -40,15 +40,18 @@ final class AggregateLookup implements ViewLookup {
       List<FilterSplit> filters,
       List<Expr> groups,
       List<Measure> calls,
-      boolean isAppendOnly) {
+      boolean isAppendOnly,
+      RangeOrder order) {
 
     this.groups = groups;
     this.calls = calls;
-    Set<Measure> measures = new LinkedHashSet<>(List.of(Measure.ROW_COUNT));
+    Set<Measure> measures = new LinkedHashSet<>();
     Map<Measure, List<Measure>> extremaByKey = new LinkedHashMap<>();
-    for (Measure call : calls) {
+    for (Measure call : new LinkedHashSet<>(calls)) {
       if (call.isCount()) {
         measures.add(countValues(call));
+      } else if (call.isInexactSum() && !isAppendOnly) {
+        floatSums.add(new FloatSumLookup(source, filters, groups, call, order));
       } else if (call.isSum()) {
         Collections.addAll(measures, call, countValues(call));
       } else if (isAppendOnly) {
@@ -57,20 +60,18 @@ final class AggregateLookup implements ViewLookup {
         extremaByKey.computeIfAbsent(call.getKeyMeasure(), _ -> new ArrayList<>()).add(call);
       }
     }
-    layout = RowLayout.create(groups, ImmutableList.sortedCopyOf(Measure.ORDER, measures));
-    for (FilterSplit filter : filters) {
-      readers.add(ViewReader.forMeasures(source, filter, groups, layout.measures()));
-      views.add(readers.getLast().getView());
-    }
+    measureReader = new MeasureReader(source, filters, groups, measures, order);
+    readers.addAll(measureReader.getReaders());
+    floatSums.forEach(sum -> readers.addAll(sum.getReader().getReaders()));
     for (List<Measure> extremumCalls : extremaByKey.values()) {
       extrema.add(new ExtremumLookup(source, filters, groups, extremumCalls));
-      views.addAll(extrema.getLast().getReader().getViews());
+      readers.addAll(extrema.getLast().getReader().getReaders());
     }
   }
 
   @Override
   public List<ViewDefinition> getViews() {
-    return Collections.unmodifiableList(views);
+    return Lists.transform(readers, ViewReader::getView);
   }
 
   @Override
@@ -80,6 +81,11 @@ final class AggregateLookup implements ViewLookup {
 
   int getGroupCount() {
     return groups.size();
+  }
+
+  /** Returns the layout of an answer. Unlike a view's, it need not start with a row count. */
+  RowLayout createAnswerLayout() {
+    return RowLayout.create(groups, calls);
   }
 
   List<Measure> getCalls() {
@@ -92,11 +98,7 @@ final class AggregateLookup implements ViewLookup {
 
   /** Returns the selected rows of the first views, whose row counts decide which groups exist. */
   List<RunSelection> selectRows(List<ViewState> states, int groupCount) {
-    List<RunSelection> selections = new ArrayList<>();
-    for (ViewRead read : ViewRead.pairStates(readers, states)) {
-      selections.addAll(read.selectRows(groupCount));
-    }
-    return selections;
+    return ViewRead.selectRows(ViewRead.pairStates(measureReader.getReaders(), states), groupCount);
   }
 
   /**
@@ -123,21 +125,23 @@ final class AggregateLookup implements ViewLookup {
         rangeCount += selection.ranges().size();
       }
     }
-    Batch rows = mergeMeasures(selections, groupCount, memory);
+    Batch rows = measureReader.mergeMeasures(selections, groupCount, memory);
     Batch groupRows = rows.selectColumns(RowLayout.listIndexes(0, groupCount));
-    Map<Measure, Vector> extremumResults = new HashMap<>();
+    Map<Measure, Vector> otherResults = new HashMap<>();
+    for (int index = 0; index < floatSums.size(); index++) {
+      FloatSumLookup sum = floatSums.get(index);
+      otherResults.put(
+          sum.getCall(), sum.computeSums(listReads(1 + index, lookups, states), groupRows, memory));
+    }
     List<ViewDefinition> rebuilds = new ArrayList<>();
     for (int index = 0; index < extrema.size(); index++) {
-      List<ViewRead> reads = new ArrayList<>();
-      for (int partition = 0; partition < lookups.size(); partition++) {
-        reads.addAll(lookups.get(partition).listExtremumReads(index, states.get(partition)));
-      }
+      List<ViewRead> reads = listReads(1 + floatSums.size() + index, lookups, states);
       ExtremumLookup extremum = extrema.get(index);
       Map<Measure, Vector> results = extremum.computeResults(reads, groupRows, memory);
       if (results == null) {
         rebuilds.addAll(extremum.getReader().listRebuilds(Lists.transform(reads, ViewRead::state)));
       } else {
-        extremumResults.putAll(results);
+        otherResults.putAll(results);
       }
     }
     if (!rebuilds.isEmpty()) {
@@ -145,8 +149,8 @@ final class AggregateLookup implements ViewLookup {
     }
     Vector[] results = new Vector[calls.size()];
     for (int index = 0; index < results.length; index++) {
-      Vector extremum = extremumResults.get(calls.get(index));
-      results[index] = extremum != null ? extremum : finishCall(calls.get(index), rows, groupCount);
+      Vector result = otherResults.get(calls.get(index));
+      results[index] = result != null ? result : finishCall(calls.get(index), rows);
     }
     return new Answer.Rows(groupRows.appendColumns(Batch.of(rows.getRowCount(), results)));
   }
@@ -161,49 +165,29 @@ final class AggregateLookup implements ViewLookup {
         : Measure.ROW_COUNT;
   }
 
-  private List<ViewRead> listExtremumReads(int extremumIndex, List<ViewState> states) {
-    return ViewRead.pairStates(
-        extrema.get(extremumIndex).getReader().getReaders(),
-        states.subList((extremumIndex + 1) * readers.size(), states.size()));
+  /** Returns the reads of all partitions for the part of {@link #readers} at {@code partIndex}. */
+  private static List<ViewRead> listReads(
+      int partIndex, List<AggregateLookup> lookups, List<List<ViewState>> states) {
+    List<ViewRead> reads = new ArrayList<>();
+    for (int partition = 0; partition < lookups.size(); partition++) {
+      AggregateLookup lookup = lookups.get(partition);
+      int filterCount = lookup.measureReader.getReaders().size();
+      reads.addAll(
+          ViewRead.pairStates(lookup.readers, states.get(partition))
+              .subList(partIndex * filterCount, (partIndex + 1) * filterCount));
+    }
+    return reads;
   }
 
-  /** Returns the groups that have rows, with their measures. Without groups, returns one row. */
-  private Batch mergeMeasures(List<RunSelection> selections, int groupCount, WorkingMemory memory) {
-    if (!groups.isEmpty() && selections.size() == 1 && selections.getFirst().hasUniqueGroups()) {
-      memory.reserveBytes(
-          (long) Long.BYTES * layout.types().size() * selections.getFirst().ranges().getRowCount());
-      return selections.getFirst().readRows();
-    }
-    RowLayout rollup =
-        groupCount == groups.size()
-            ? layout
-            : RowLayout.create(groups.subList(0, groupCount), layout.measures());
-    if (!groups.isEmpty() && selections.isEmpty()) {
-      return new BatchBuilder(rollup.types()).build();
-    }
-    boolean sumsRanges =
-        !selections.isEmpty() && layout.isInvertible() && RunSelection.areSummable(selections);
-    memory.reserveBytes(
-        RunSelection.estimateWorkingBytes(
-            selections, sumsRanges ? RowRanges::size : RowRanges::getRowCount));
-    Batch merged =
-        sumsRanges
-            ? RunSelection.sumGroups(selections, rollup)
-            : rollup.mergeRows(Lists.transform(selections, RunSelection::readRows));
-    Vector rowCounts = merged.getColumn(groupCount);
-    return groups.isEmpty() ? merged : merged.retainRows(row -> rowCounts.getLong(row) > 0);
-  }
-
-  private Vector finishCall(Measure call, Batch rows, int groupCount) {
-    List<Measure> measures = layout.measures();
+  private Vector finishCall(Measure call, Batch rows) {
     if (call.isExtremum()) {
-      return rows.getColumn(groupCount + measures.indexOf(call));
+      return measureReader.getMeasureColumn(rows, call);
     }
-    Vector valueCounts = rows.getColumn(groupCount + measures.indexOf(countValues(call)));
+    Vector valueCounts = measureReader.getMeasureColumn(rows, countValues(call));
     if (call.isCount()) {
       return RowLayout.replaceNullsWithZero(valueCounts);
     }
-    Vector sums = rows.getColumn(groupCount + measures.indexOf(call));
+    Vector sums = measureReader.getMeasureColumn(rows, call);
     if (!groups.isEmpty() && countValues(call).equals(Measure.ROW_COUNT)) {
       return sums;
     }

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.view;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -32,12 +31,8 @@ final class DistinctCounter {
       selections.addAll(lookups.get(partition).selectRows(states.get(partition), groupCount));
     }
     selections.sort(Comparator.comparing(RunSelection::isBase));
-    KeyTable groupTable =
-        new KeyTable(
-            Lists.transform(
-                RowLayout.listIndexes(0, groupCount),
-                column -> groups.getColumn(column).getType()));
-    for (int _ : groupTable.addKeys(groups)) {
+    KeyTable groupTable = RowLayout.createKeyTable(groups);
+    while (segmentsByGroup.size() < groups.getRowCount()) {
       segmentsByGroup.add(new ArrayList<>());
     }
     for (int index = 0; index < selections.size(); index++) {

@@ -68,10 +68,7 @@ final class ExtremumLookup {
 
   private @Nullable Batch selectBestRows(Batch rows, Batch groups) {
     List<Integer> groupColumns = RowLayout.listIndexes(0, groups.getColumnCount());
-    KeyTable groupTable =
-        new KeyTable(Lists.transform(groupColumns, column -> groups.getColumn(column).getType()));
-    var _ = groupTable.addKeys(groups);
-    int[] groupIds = groupTable.findKeys(rows.selectColumns(groupColumns));
+    int[] groupIds = RowLayout.createKeyTable(groups).findKeys(rows.selectColumns(groupColumns));
     RowOrder order = new RowOrder(reader.getTruncation().listSortKeys(groupColumns.size()));
     int[] bestRows = new int[groups.getRowCount()];
     Arrays.fill(bestRows, -1);

@@ -24,7 +24,7 @@ public record Measure(PlanNode.Aggregate.Function function, List<Expr> arguments
   }
 
   /** Returns whether this is a floating-point sum, from which no row can be subtracted exactly. */
-  public boolean isInexactSum() {
+  boolean isInexactSum() {
     return isSum() && Types.isFloatingPoint(arguments.getFirst().type());
   }
 

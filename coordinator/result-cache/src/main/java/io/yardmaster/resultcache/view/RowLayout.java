@@ -9,6 +9,7 @@ import io.yardmaster.engine.operator.Accumulator;
 import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
@@ -33,6 +34,18 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
   /** Returns the indexes in [{@code start}, {@code end}). */
   static List<Integer> listIndexes(int start, int end) {
     return IntList.of(Batch.createRowRange(start, end));
+  }
+
+  /** Returns a table in which the id of each of the distinct {@code rows} is its index. */
+  static KeyTable createKeyTable(Batch rows) {
+    KeyTable table =
+        new KeyTable(
+            List.copyOf(
+                Lists.transform(
+                    listIndexes(0, rows.getColumnCount()),
+                    column -> rows.getColumn(column).getType())));
+    var _ = table.addKeys(rows);
+    return table;
   }
 
   /** {@code column} is a BIGINT or a DECIMAL, both of which store NULL as zero. */

@@ -98,7 +98,7 @@ record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long sta
     return shifted;
   }
 
-  private static @Nullable TimeWindow tryParseBound(Expr conjunct) {
+  static @Nullable TimeWindow tryParseBound(Expr conjunct) {
     LiteralComparison comparison = LiteralComparison.tryParse(conjunct);
     if (comparison == null || !comparison.isRange()) {
       return null;
@@ -124,7 +124,7 @@ record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long sta
         : new TimeWindow(List.of(conjunct), time, unit, Long.MIN_VALUE, bound);
   }
 
-  private boolean hasStart() {
+  boolean hasStart() {
     return start != Long.MIN_VALUE;
   }
 
@@ -164,7 +164,7 @@ record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long sta
   }
 
   /** Returns the conjuncts for [{@code low}, {@code high}), without those that the type implies. */
-  private static List<Expr> createBounds(Expr operand, long low, long high) {
+  static List<Expr> createBounds(Expr operand, long low, long high) {
     List<Expr> bounds = new ArrayList<>(2);
     if (low != Long.MIN_VALUE) {
       bounds.add(createComparison("greater_or_equal", operand, low));

@@ -43,14 +43,19 @@ public final class ViewPlanner {
     ViewLookup createLookup(List<FilterSplit> filters, List<Expr> sortKeyBounds);
   }
 
+  /** The rows that satisfy {@code conjuncts}, and how views answer for them. */
+  private record Branch(List<Expr> conjuncts, LookupFactory factory) {}
+
   private final ViewInput input;
   private final @Nullable Expr firstSortKey;
-  private final LookupFactory factory;
 
-  private ViewPlanner(ViewInput input, @Nullable Expr firstSortKey, LookupFactory factory) {
+  /** Several only for {@link TimeCases}. */
+  private final List<Branch> branches;
+
+  private ViewPlanner(ViewInput input, @Nullable Expr firstSortKey, List<Branch> branches) {
     this.input = input;
     this.firstSortKey = firstSortKey;
-    this.factory = factory;
+    this.branches = branches;
   }
 
   /**
@@ -60,11 +65,31 @@ public final class ViewPlanner {
    */
   public static ViewPlanner forAggregate(
       ViewInput input, List<Expr> groups, List<Measure> calls, boolean isAppendOnly) {
-    return new ViewPlanner(
-        input,
-        null,
-        (filters, _) ->
-            new AggregateLookup(input.getSource(), filters, groups, calls, isAppendOnly));
+    return forAggregate(input, groups, calls, isAppendOnly, RangeOrder.LAST);
+  }
+
+  /** Plans an aggregate whose views sort the keys of ranges by {@code order}. */
+  public static ViewPlanner forAggregate(
+      ViewInput input,
+      List<Expr> groups,
+      List<Measure> calls,
+      boolean isAppendOnly,
+      RangeOrder order) {
+    List<Branch> branches = new ArrayList<>();
+    for (TimeCases.Case timeCase : TimeCases.splitAggregate(groups, calls)) {
+      branches.add(
+          new Branch(
+              timeCase.conjuncts(),
+              (filters, _) ->
+                  new AggregateLookup(
+                      input.getSource(),
+                      filters,
+                      timeCase.groups(),
+                      timeCase.calls(),
+                      isAppendOnly,
+                      order)));
+    }
+    return new ViewPlanner(input, null, branches);
   }
 
   /**
@@ -76,7 +101,15 @@ public final class ViewPlanner {
     return new ViewPlanner(
         input,
         input.getOutputs().get(sortKeys.getFirst().getColumn()),
-        (filters, bounds) -> new TopRowsLookup(input, filters, sortKeys, limit, bounds));
+        List.of(
+            new Branch(
+                List.of(),
+                (filters, bounds) -> new TopRowsLookup(input, filters, sortKeys, limit, bounds))));
+  }
+
+  /** Returns whether the groups and calls had times from a clock, which the views do not have. */
+  public boolean hasTimeCases() {
+    return branches.size() > 1;
   }
 
   /**
@@ -86,9 +119,27 @@ public final class ViewPlanner {
    * @param fixedConjuncts stay in every view, because they let nodes read fewer rows
    */
   public List<ViewLookup> listCandidates(List<Expr> fixedConjuncts, List<Expr> otherConjuncts) {
+    List<Expr> conjuncts = Expressions.concatLists(otherConjuncts, input.getConjuncts());
+    List<List<ViewLookup>> candidatesByBranch = new ArrayList<>();
+    for (Branch branch : branches) {
+      if (!TimeCases.isExcluded(branch.conjuncts(), conjuncts)) {
+        candidatesByBranch.add(
+            listCandidates(
+                fixedConjuncts,
+                Expressions.concatLists(conjuncts, branch.conjuncts()),
+                branch.factory()));
+      }
+    }
+    return hasTimeCases()
+        ? UnionLookup.combineCandidates(candidatesByBranch)
+        : candidatesByBranch.getFirst();
+  }
+
+  private List<ViewLookup> listCandidates(
+      List<Expr> fixedConjuncts, List<Expr> otherConjuncts, LookupFactory factory) {
     List<Expr> conjuncts = new ArrayList<>();
     List<Expr> sortKeyBounds = new ArrayList<>();
-    for (Expr conjunct : Iterables.concat(otherConjuncts, input.getConjuncts())) {
+    for (Expr conjunct : otherConjuncts) {
       LiteralComparison comparison = LiteralComparison.tryParse(conjunct);
       boolean isSortKeyBound =
           comparison != null && comparison.isRange() && comparison.operand().equals(firstSortKey);
@@ -103,13 +154,15 @@ public final class ViewPlanner {
     List<FilterSplit> splits = listSplits(fixedConjuncts, conjuncts);
     List<Supplier<ViewLookup>> candidates = new ArrayList<>();
     splits.forEach(
-        split -> candidates.add(deferLookup(split, window, PANE_DURATION, sortKeyBounds)));
+        split -> candidates.add(deferLookup(factory, split, window, PANE_DURATION, sortKeyBounds)));
     if (window != null) {
-      candidates.add(deferLookup(splits.getLast(), window, SHORT_PANE_DURATION, sortKeyBounds));
+      candidates.add(
+          deferLookup(factory, splits.getLast(), window, SHORT_PANE_DURATION, sortKeyBounds));
     }
     if (window != null || !sortKeyBounds.isEmpty()) {
       candidates.add(
-          deferLookup(new FilterSplit(allConjuncts, List.of()), null, PANE_DURATION, List.of()));
+          deferLookup(
+              factory, new FilterSplit(allConjuncts, List.of()), null, PANE_DURATION, List.of()));
     }
     return Lists.transform(candidates, Supplier::get);
   }
@@ -121,7 +174,8 @@ public final class ViewPlanner {
         : Optional.of(conjunct);
   }
 
-  private Supplier<ViewLookup> deferLookup(
+  private static Supplier<ViewLookup> deferLookup(
+      LookupFactory factory,
       FilterSplit split,
       @Nullable TimeWindow window,
       Duration paneDuration,
@@ -152,16 +206,12 @@ public final class ViewPlanner {
     return splits;
   }
 
-  /**
-   * A conjunct without literals never varies. One that is not a comparison might tell -0 from 0,
-   * which form one group.
-   */
+  /** A conjunct that is not a comparison might tell -0 from 0, which form one group. */
   private static boolean canPullUp(Expr conjunct) {
     return LiteralComparison.tryParse(conjunct) != null
-        || (Expressions.containsNode(conjunct, Expr.Constant.class::isInstance)
-            && !Expressions.containsNode(
-                conjunct,
-                node ->
-                    node instanceof Expr.ColumnReference && Types.isFloatingPoint(node.type())));
+        || (FilterOperands.hasVaryingLiteral(conjunct)
+            && !Iterables.any(
+                FilterOperands.listOperands(conjunct),
+                operand -> Types.isFloatingPoint(operand.type())));
   }
 }

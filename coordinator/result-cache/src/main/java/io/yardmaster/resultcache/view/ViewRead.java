@@ -16,6 +16,12 @@ record ViewRead(ViewReader reader, ViewState state) {
     return reads;
   }
 
+  static List<RunSelection> selectRows(List<ViewRead> reads, int groupCount) {
+    List<RunSelection> selections = new ArrayList<>();
+    reads.forEach(read -> selections.addAll(read.selectRows(groupCount)));
+    return selections;
+  }
+
   /** Returns the non-empty selections of the runs, by the first {@code groupCount} groups. */
   List<RunSelection> selectRows(int groupCount) {
     List<Integer> groupKeys = reader.getGroupKeys().subList(0, groupCount);

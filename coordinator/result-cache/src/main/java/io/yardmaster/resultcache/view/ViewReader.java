@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.view;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.RowFilter;
 import io.yardmaster.engine.vector.Batch;
@@ -31,28 +32,25 @@ final class ViewReader {
       List<Expr> groups,
       List<Measure> measures,
       List<Expr> rowColumns,
-      @Nullable Truncation truncation) {
+      @Nullable Truncation truncation,
+      RangeOrder order) {
     List<Expr> leadingKeys = new ArrayList<>(groups);
     List<Expr> rangeKeys = new ArrayList<>();
     List<LiteralComparison> literalComparisons = new ArrayList<>();
     List<Expr> residuals = new ArrayList<>();
+    List<Expr> operands = new ArrayList<>();
     for (Expr conjunct : filter.pulledUpConjuncts()) {
       LiteralComparison comparison = LiteralComparison.tryParse(conjunct);
       if (comparison == null) {
         residuals.add(conjunct);
-        conjunct.forEachNode(
-            node -> {
-              if (node instanceof Expr.ColumnReference) {
-                leadingKeys.add(node);
-              }
-            });
+        operands.addAll(FilterOperands.listOperands(conjunct));
       } else {
         literalComparisons.add(comparison);
-        // A range of the last key is contiguous in each group, so prefix sums answer it.
-        (comparison.isRange() && truncation == null ? rangeKeys : leadingKeys)
+        (comparison.isRange() && order == RangeOrder.LAST ? rangeKeys : leadingKeys)
             .add(comparison.operand());
       }
     }
+    leadingKeys.addAll(operands);
     List<Expr> keys = ExpressionOrder.sortDistinct(leadingKeys);
     int leadingKeyCount = keys.size();
     rangeKeys.removeAll(keys);
@@ -72,15 +70,22 @@ final class ViewReader {
         residuals.isEmpty()
             ? null
             : InterruptibleFunctions.COMPILER.compileFilter(
-                Expressions.createConjunction(residuals)
-                    .replaceColumns(
-                        column -> new Expr.ColumnReference(keys.indexOf(column), column.type())),
+                Expressions.replaceParts(
+                    Expressions.createConjunction(residuals),
+                    Maps.toMap(
+                        operands,
+                        operand ->
+                            new Expr.ColumnReference(keys.indexOf(operand), operand.type()))),
                 view.getBuildTypes());
   }
 
   static ViewReader forMeasures(
-      RowSource source, FilterSplit filter, List<Expr> groups, List<Measure> measures) {
-    return new ViewReader(source, filter, groups, measures, List.of(), null);
+      RowSource source,
+      FilterSplit filter,
+      List<Expr> groups,
+      List<Measure> measures,
+      RangeOrder order) {
+    return new ViewReader(source, filter, groups, measures, List.of(), null, order);
   }
 
   /** The view's trailing keys are {@code rowColumns}. */
@@ -90,7 +95,14 @@ final class ViewReader {
       List<Expr> groups,
       List<Expr> rowColumns,
       Truncation truncation) {
-    return new ViewReader(source, filter, groups, Truncation.MEASURES, rowColumns, truncation);
+    return new ViewReader(
+        source,
+        filter,
+        groups,
+        Truncation.MEASURES,
+        rowColumns,
+        truncation,
+        RangeOrder.BY_CARDINALITY);
   }
 
   ViewDefinition getView() {

@@ -24,7 +24,8 @@ class AggregateLookupTest {
             List.of(new FilterSplit(List.of(), List.of())),
             List.of(),
             List.of(count),
-            /* isAppendOnly= */ false);
+            /* isAppendOnly= */ false,
+            RangeOrder.LAST);
 
     assertThat(lookup.getViews().getFirst().getLayout().measures())
         .containsExactly(Measure.ROW_COUNT, count);

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -35,6 +36,7 @@ record Panel(String template) {
                   |SELECT DISTINCT {group} FROM {input}
                   top := SELECT {column}, {column}, id FROM {input} ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
                   |SELECT ratio, {column}, id FROM {input} AND abs(ratio) < 1 ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
+                  |SELECT {column}, id, count(*) OVER (), sum({number}) OVER () FROM {input} ORDER BY 1 {direction}, 2 LIMIT {limit}\
                   |SELECT seen, {column} FROM #table t WHERE seen {operator} '?seen' AND {filter} ORDER BY 1 {direction}, 2 LIMIT {limit}
                   joined := SELECT region, {measures} FROM #table t {join} #regions r ON hub = hub_id WHERE {filter} GROUP BY 1\
                   |SELECT {measures} FROM {input} AND hub {in} (SELECT hub_id FROM #regions WHERE region > 0)
@@ -47,12 +49,14 @@ record Panel(String template) {
                   group := hub|status|stops|ratio|lower(status)|hour(seen)|weight > 0|unix_timestamp(ts) DIV 1800|hour(from_unixtime(epoch))
                   measures := {measure}|{measure}, {measure}|count(*), {measure}, {measure}
                   measure := count(*)|count({column})|sum({number})|sum({number})|avg({number})|min({column})|max({column})\
-                  |count(DISTINCT {column})|{rare}
-                  rare := percentile({number}, 0.9)|sum(ratio)|sum(DISTINCT hub)|min_by(nullif(weight % 3, 0), weight)|max_by(minute(seen), seen)|count(DISTINCT hub, status)
+                  |count(DISTINCT {column})|{rare}|{rare}
+                  rare := percentile({number}, 0.9)|percentile(abs(ratio), 0.5)|sum(ratio)|avg(ratio)|sum(if(seen {operator} '?seen', {number}, NULL))|count_if(ts {operator} '?seen')\
+                  |sum(DISTINCT hub)|min_by(nullif(weight % 3, 0), weight)|max_by(minute(seen), seen)|count(DISTINCT hub, status)
                   operator := <|<=|>|>=
                   filter := hub = ?hub|hub {in} (?hub, ?hub)|stops IN (?stops, NULL)|status = '?status'|status {operator} '?status'\
                   |weight {operator} ?weight|price {operator} ?price|ratio {operator} ?ratio|ratio = ?ratio|hub {operator} ?ratio\
-                  |(hub = ?hub OR status <> '?status')|{column} IS NOT NULL|stops <=> ?stops|id IN (?hub, 7)|coalesce(stops, hub) = ?hub
+                  |(hub = ?hub OR status <> '?status')|{column} IS NOT NULL|stops <=> ?stops|id IN (?hub, 7)|coalesce(stops, hub) = ?hub\
+                  |get_json_string(json_array(nullif(hub, 1)), '$[0]') IS NOT NULL
                   window := ts {operator} '?seen'|seen {operator} '?seen'|ts BETWEEN '?seen' AND '?seen' + INTERVAL 1 HOUR\
                   |seen > '?seen' - INTERVAL 1 HOUR AND seen < '?seen'|epoch >= ?epoch - 3600 AND epoch <= ?epoch|unix_timestamp(seen) > ?epoch\
                   |epoch {operator} ?epoch|timestampdiff(MINUTE, seen, '?seen') {operator} 20|(seen > '?seen' OR seen IS NULL)
@@ -75,6 +79,6 @@ record Panel(String template) {
   private static String expandRule(String name, RandomGenerator random) {
     return NONTERMINAL
         .matcher(chooseAlternative(random, requireNonNull(GRAMMAR.get(name), name)))
-        .replaceAll(match -> expandRule(match.group(1), random));
+        .replaceAll(match -> Matcher.quoteReplacement(expandRule(match.group(1), random)));
   }
 }
