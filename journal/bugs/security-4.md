@@ -6,5 +6,5 @@
 - **Cause.** The operators were not redacted. Errors were searched for a literal's whole spelling, not for its value. A string had to follow the `=` directly.
 - **Fix.** If a statement has a secret, or a `?` in its position, every string in its profile's operators is masked: the planner folds constants, so searching for the literal would miss
   `concat('a', 'b')`. Errors are searched for the start of the decoded value. All strings in a function call or parentheses after the `=` are masked.
-- **Remains.** `SET s3_secret = word` is logged, since the word could be a column. An error can quote a bound parameter.
-- **Tests.** `AuditLogTest.masksSecretInOperatorsOfProfile`, `StatementRedactorTest`.
+- **Two more leaks.** `SET s3_secret = word` was logged, since the word could be a column; outside queries and DML it now counts as the value. And an error quoted a bound parameter.
+- **Tests.** `AuditLogTest.masksSecretInOperatorsOfProfile` and `masksBoundSecretInError`, `StatementRedactorTest`.

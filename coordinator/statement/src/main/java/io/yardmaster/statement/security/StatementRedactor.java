@@ -1,5 +1,8 @@
 package io.yardmaster.statement.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
@@ -33,6 +36,11 @@ public final class StatementRedactor {
   private static final ImmutableSet<String> NAME_PREFIXES = ImmutableSet.of("FOR", "@", "ROLE");
   private static final ImmutableSet<String> ASSIGNMENTS = ImmutableSet.of("=", ":=", ":", ">");
   private static final ImmutableSet<String> VALUE_ENDS = ImmutableSet.of(",", ")", ";");
+  
+  /** In these statements, a word that is assigned to a secret's name is its value, not a column. */
+  private static final ImmutableSet<String> CONFIGURATION_VERBS =
+      ImmutableSet.of("SET", "ADMIN", "CREATE", "ALTER", "LOAD", "EXPORT", "BACKUP", "RESTORE");
+
   private static final CharMatcher QUOTES = CharMatcher.anyOf("'\"`“”‘’");
 
   private static final String SECRET_WORD =
@@ -71,7 +79,9 @@ public final class StatementRedactor {
 
   private final StringBuilder text = new StringBuilder();
   private final Set<String> secrets = new LinkedHashSet<>();
-  private State state = State.PLAIN;
+  private final Iterator<@Nullable Object> parameters;
+private State state = State.PLAIN;
+private boolean isConfiguration;
   private boolean isAccountStatement;
   private boolean masksAllStrings;
   private boolean hasSecretParameter;
@@ -96,15 +106,15 @@ public final class StatementRedactor {
     IN_VALUE
   }
 
-  private StatementRedactor(String sql, int maxLength) {
+  private StatementRedactor(String sql, List<@Nullable Object> parameters, int maxLength) {
+    this.parameters = parameters.iterator();
     SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
     int previousEnd = 0;
-    for (int index = 0; text.length() <= maxLength; index++) {
-      Token token = lexer.nextToken();
-      if (token.getType() == Token.EOF) {
-        break;
-      }
-      appendToken(token, index > 0 && token.getStartIndex() > previousEnd);
+    Token next = lexer.nextToken();
+    for (int index = 0; text.length() <= maxLength && next.getType() != Token.EOF; index++) {
+      Token token = next;
+      next = lexer.nextToken();
+      appendToken(token, index > 0 && token.getStartIndex() > previousEnd, next);
       previousEnd = token.getStopIndex() + 1;
       trackClause(Ascii.toUpperCase(token.getText()), index);
     }
@@ -115,11 +125,11 @@ public final class StatementRedactor {
    * could otherwise push a statement out of the audit log.
    */
   public static String redactText(String sql) {
-    return Ascii.truncate(new StatementRedactor(sql, MAX_LENGTH).text, MAX_LENGTH, "...");
+    return Ascii.truncate(new StatementRedactor(sql, List.of(), MAX_LENGTH).text, MAX_LENGTH, "...");
   }
 
-  /** Masks the secrets of {@code sql} in {@code error}. A syntax error keeps only its position. */
-  public static YardmasterException redactError(YardmasterException error, String sql) {
+  /** Masks the secrets of {@code sql} and its {@code parameters} in {@code error}. A syntax error keeps only its position. */
+  public static YardmasterException redactError(YardmasterException error, String sql, List<@Nullable Object> parameters) {
     if (!SENSITIVE_SYNTAX.matcher(sql).find()) {
       return error;
     }
@@ -127,7 +137,7 @@ public final class StatementRedactor {
     if (error.getCode() == ErrorCode.SYNTAX_ERROR) {
       message = ERROR_EXCERPT.matcher(message).replaceFirst("");
     }
-    message = new StatementRedactor(sql, Integer.MAX_VALUE).maskSecrets(message);
+    message = new StatementRedactor(sql, parameters, Integer.MAX_VALUE).maskSecrets(message);
     return message.equals(error.getMessage())
         ? error
         : new YardmasterException(error.getCode(), message);
@@ -141,7 +151,7 @@ public final class StatementRedactor {
     if (!SENSITIVE_SYNTAX.matcher(sql).find()) {
       return operators;
     }
-    StatementRedactor redactor = new StatementRedactor(sql, Integer.MAX_VALUE);
+    StatementRedactor redactor = new StatementRedactor(sql, List.of(), Integer.MAX_VALUE);
     return redactor.secrets.isEmpty() && !redactor.hasSecretParameter
         ? operators
         : operators.stream()
@@ -187,7 +197,27 @@ public final class StatementRedactor {
     secrets.add(QUOTES.trimFrom(token.getText()));
   }
 
-  private void appendToken(Token token, boolean followsSpace) {
+  private void readParameter(boolean isSecret) {
+    Object value = parameters.hasNext() ? parameters.next() : null;
+    hasSecretParameter |= isSecret;
+    if (isSecret && value != null) {
+      secrets.add(value instanceof byte[] bytes ? new String(bytes, UTF_8) : value.toString());
+    }
+  }
+
+  private boolean isUnquotedSecret(String spelling, Token next) {
+    if (!ASSIGNMENTS.contains(previous) || ASSIGNMENTS.contains(spelling)) {
+      return false;
+    }
+    return state == State.BEFORE_VALUE
+        || (isConfiguration
+            && state == State.BEFORE_EXPRESSION
+            && !spelling.equals("(")
+            && !next.getText().equals("(")
+            && next.getType() != SqlLexer.STRING_LITERAL);
+  }
+
+  private void appendToken(Token token, boolean followsSpace, Token next) {
     String spelling = token.getText();
     boolean isString =
         token.getType() == SqlLexer.STRING_LITERAL
@@ -196,7 +226,7 @@ public final class StatementRedactor {
             || (token.getType() == SqlLexer.IDENTIFIER && QUOTES.matches(spelling.charAt(0)));
     boolean isSecretPosition =
         secretExpressionDepth > 0 || (state != State.PLAIN && state != State.AFTER_IDENTIFIER);
-    hasSecretParameter |= spelling.equals("?") && (isSecretPosition || masksAllStrings);
+    if (spelling.equals("?")) { readParameter(isSecretPosition || masksAllStrings); }
     trackParentheses(spelling);
     boolean isValue = isString || !VALUE_ENDS.contains(spelling);
     if (state == State.IN_VALUE && isValue && (isString || !followsSpace)) {
@@ -209,10 +239,7 @@ public final class StatementRedactor {
             ? isSecretPosition
                 || (masksAllStrings && !NAME_PREFIXES.contains(previous))
                 || EMBEDDED_SECRET.matcher(spelling).find()
-            : state == State.BEFORE_VALUE
-                && isValue
-                && ASSIGNMENTS.contains(previous)
-                && !ASSIGNMENTS.contains(spelling);
+            : isValue && isUnquotedSecret(spelling, next);
     if (isSecret) {
       text.append(MASK);
       addSecret(token);
@@ -258,6 +285,7 @@ public final class StatementRedactor {
   private void trackClause(String word, int tokenIndex) {
     String lastTwo = previous + " " + word;
     previous = word;
+    isConfiguration |= tokenIndex == 0 && CONFIGURATION_VERBS.contains(word);
     // Elsewhere, the keywords are names of columns, tables or aliases.
     isAccountStatement |= tokenIndex == 1 && ACCOUNT_PREFIXES.contains(lastTwo);
     masksAllStrings |=

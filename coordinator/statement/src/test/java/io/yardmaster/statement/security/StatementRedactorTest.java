@@ -64,6 +64,9 @@ class StatementRedactorTest {
         "SELECT * FROM S3(“s3.secret_key” = “wJal/rXU”)",
         "SELECT * FROM S3(`s3.secret_key` = 'wJal/rXU')",
         "PREPARE s FROM 'CREATE USER u IDENTIFIED BY \"wJal/rXU\"'",
+        "SET s3_secret = wJal/rXU",
+        "SET time_zone = 'UTC', @@session.api_key := 1wJal+rXU",
+        "CREATE REPOSITORY r WITH S3 ON LOCATION 'a' PROPERTIES (s3.secret_key = wJal/rXU)",
         "SELECT * FROM S3('uri' = 's3://id:wJal/rXU@bucket/a')",
         "CREATE CATALOG c PROPERTIES ('jdbc_url' = 'jdbc:mysql://h/d?user=a&password=wJal/rXU')"
       })
@@ -81,7 +84,7 @@ class StatementRedactorTest {
   void masksKeyInError(ErrorCode code, String message, String expectedMessage) {
     String sql = "SELECT * FROM S3(\"s3.secret_key\" = \"wJal/rXU\")";
 
-    assertThat(StatementRedactor.redactError(new YardmasterException(code, message), sql))
+    assertThat(StatementRedactor.redactError(new YardmasterException(code, message), sql, List.of()))
         .hasMessage(expectedMessage);
   }
 
@@ -97,7 +100,7 @@ class StatementRedactorTest {
   void masksUnescapedOrTruncatedKeyInError(String literal, String quoted, String expected) {
     YardmasterException error = new YardmasterException(ErrorCode.INVALID_DATA, "Value " + quoted);
 
-    assertThat(StatementRedactor.redactError(error, "UPDATE t SET token = " + literal))
+    assertThat(StatementRedactor.redactError(error, "UPDATE t SET token = " + literal, List.of()))
         .hasMessage("Value " + expected);
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -74,6 +75,19 @@ class AuditLogTest {
           .allSatisfy(row -> assertThat(row).contains("predicates="))
           .noneMatch(row -> row.matches("(?s).*(wJal|rXU|918273645546).*"))
           .anyMatch(row -> row.contains("less(token, 'Oslo')"));
+    }
+  }
+
+  @Test
+  void masksBoundSecretInError() throws SQLException {
+    try (Connection connection = database.openConnection("mysql", "useServerPrepStmts=true")) {
+      executeSql(connection, "CREATE TABLE sessions (k INT, token BIGINT) UNIQUE KEY (k)");
+executeSql(connection, "INSERT INTO sessions VALUES (1, 1)");
+      try (var statement = connection.prepareStatement("UPDATE sessions SET token = ? WHERE k = 1")) {
+        statement.setString(1, "wJal/rXU");
+
+        assertThatThrownBy(statement::execute).hasMessageContaining("'***'");
+      }
     }
   }
 
