@@ -55,8 +55,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Load input](load-input-test.md) | Binding a load's expressions has no reservation, and ignores `timeout`. `greatest` of empty numeric fields stores `''` in a text column. A table of one field refuses a lone row with a line break. | No fix tried. | none |
 | [Commit record](commit-record.md) | Commits without a label are never purged. The second reading lists ten gaps for rewrites, indexes and Kafka. | No statement makes such commits yet. | none |
 | **Answers and clients** | | | |
-| [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients are compared at their shown scale: `1.0 / 250000 > 1.0 / 500000` is false. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
-| [WRITES-26](bugs/writes-26.md) | Inside a function, an inner query or arithmetic that could exceed 38 digits, a quotient of large integers is a DOUBLE. | It is the documented type. `round` and `floor` of a fraction were not tried. | `storesRoundedIntegerQuotientExactly` |
+| [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients that look equal are equal. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
+| [WRITES-26](bugs/writes-26.md) | Inside a function that does not round, an inner query or arithmetic that could exceed 38 digits, a quotient of large integers is a DOUBLE. | It is the documented type, as in Doris. | none |
 | [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | `appliesEnclosingFilterToDomain` |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
 | [SQL-46](bugs/sql-46.md) | A correlated `NOT IN` takes quadratic time if its column has NULLs. | No fix tried: the other plan is quadratic for few correlation keys. | `CorrelatedNotInTest` |
@@ -70,7 +70,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | [Cache costs](cache-costs.md) | Past the upsert rate that maintenance can follow, cached panels are slower than scans. | The old rows are still read from the nodes. | none |
 | [CACHE-8](bugs/cache-8.md) | Only `query_timeout` limits the wait for a build, also after a gap. A query that times out during an advance drops the shared entry. | No fix tried. | none |
-| [SECURITY-4](bugs/security-4.md) | An unquoted secret, as in `SET s3_secret = word`, is logged. An error can quote a secret that was bound as a parameter. | Masking recognizes only strings in the text. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
 | **Nodes and repair** | | | |

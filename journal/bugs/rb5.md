@@ -33,7 +33,10 @@ that comparison now reads 16 fraction digits of a single division, and 9 of anyt
 `1.0 / 3 * 3 < 1` true. With 9 digits, `avg(x) * count(*) = sum(x)` holds for up to ten million rows. An ordering against a DOUBLE constant reads all digits.
 A client that strips the trailing zeros of a rounded value that it read no longer finds the row with `=`.
 
-**Remains.** Two quotients are compared at the greater of their scales, as they are grouped and sorted, so `1.0 / 250000 > 1.0 / 500000` is false.
+**A fourth fix.** `1.0 / 250000 > 1.0 / 500000` was false. An ordering of two quotients now reads the 16 or 9 digits that both have. The same rule for equality was built and passed the tests, but was
+dropped: groups are formed from the shown digits, so a join with a group's key would lose the group's other rows.
+
+**Remains.** Two quotients that look equal are equal, although one of them can also be the greater.
 
 Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668. MariaDB 10.11 rounds each
 operand to its own type, and answers 1 and 0. But for one row with `a = 2.0` it also answers 0 to `max(a / 3) = avg(a / 3)` and to

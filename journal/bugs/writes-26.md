@@ -11,7 +11,10 @@ rounded once. So are up to 16 operators `+ - * /` around it: `Fraction` rewrites
 the operands' types, and keeps the DOUBLE if one could exceed 38 digits, so no statement starts to overflow. Decimal quotients with guard digits
 were rejected, because `1 / 3 * 1.5` would be stored in an INT as 0.
 
-**Remains.** Inside a function or larger arithmetic, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
+`ROUND`, `FLOOR`, `CEIL` and `TRUNCATE` to constant digits are exact too, and count as four operators each. The engine divides only to the nearest value, so the sign of the
+remainder says whether that is one unit too far.
+
+**Remains.** Inside another function or larger arithmetic, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
 describes. `DIV`, or a CAST of the dividend to DECIMAL, is exact everywhere.
 
-**Test.** `quotients.test`. `AnswerKnownIssuesTest.storesRoundedIntegerQuotientExactly` is expected to fail.
+**Test.** `quotients.test`.

@@ -1,5 +1,7 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Expressions.createCall;
+import java.util.Collections;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 record Fraction(Term dividend, Term divisor) {
   /** A sum repeats each divisor, so the size of the result can grow exponentially with this. */
   private static final int MAX_OPERATOR_COUNT = 16;
+
+  /** Rounding repeats its operand up to five times, so it counts as this many operators. */
+  private static final int ROUNDING_OPERATOR_COUNT = 4;
 
   private static final Term ONE = Term.of(Expressions.createConstant(1L));
 
@@ -54,7 +59,7 @@ record Fraction(Term dividend, Term divisor) {
       Expr zero = Expressions.createConstant(0L).castTo(value.type());
       return equals(ONE)
           ? this
-          : new Term(Expressions.createCall("nullif", value, zero), bound, scale);
+          : new Term(createCall("nullif", value, zero), bound, scale);
     }
 
     boolean fitsDecimal() {
@@ -90,9 +95,11 @@ record Fraction(Term dividend, Term divisor) {
       Expr operand = arguments.getFirst();
       return Coercions.isExact(operand.type()) ? new Fraction(Term.of(operand), ONE) : null;
     }
-    if (!List.of("add", "subtract", "multiply", "divide", "negate").contains(function)
-        || operators.size() == MAX_OPERATOR_COUNT) {
+    if (operators.size() >= MAX_OPERATOR_COUNT) {
       return null;
+    }
+    if (!List.of("add", "subtract", "multiply", "divide", "negate").contains(function)) {
+      return convertRounding((Expr.Call) part, operators);
     }
     operators.add(function);
     Fraction left =
@@ -105,6 +112,68 @@ record Fraction(Term dividend, Term divisor) {
     }
     Fraction result = left.applyOperator(function, right);
     return result.dividend.fitsDecimal() && result.divisor.fitsDecimal() ? result : null;
+  }
+
+  /** Returns null unless {@code call} rounds a fraction to a constant number of fraction digits. */
+  private static @Nullable Fraction convertRounding(Expr.Call call, List<String> operators) {
+    boolean isRound = isRoundingAwayFromZero(call);
+    if (!isRound && !List.of("floor", "ceil", "truncate").contains(call.function())) {
+      return null;
+    }
+    Expr.Call rounding = isRound ? (Expr.Call) call.arguments().getLast() : call;
+    List<Expr> arguments = rounding.arguments();
+    Expr digits = arguments.size() == 1 ? Expressions.createConstant(0L) : arguments.getLast();
+    if (!(digits instanceof Expr.Constant(_, Long scale)) || scale < 0 || scale > Types.MAX_DECIMAL_PRECISION) {
+      return null;
+    }
+    operators.addAll(Collections.nCopies(ROUNDING_OPERATOR_COUNT, rounding.function()));
+    Fraction operand = convertPart(arguments.getFirst(), operators);
+    Term result = operand == null ? null : operand.roundToScale(rounding.function(), scale.intValue());
+    return result == null ? null : new Fraction(result, ONE);
+  }
+
+  /** Recognizes the derived function "round double", which ends with the engine's rounding of the same operand. */
+  private static boolean isRoundingAwayFromZero(Expr.Call call) {
+    return call.function().equals("coalesce")
+        && call.arguments().size() == 2
+        && call.arguments().getLast() instanceof Expr.Call(String function, _, List<Expr> arguments)
+        && function.equals("round")
+        && Expressions.containsNode(
+            call.arguments().getFirst(),
+            node -> node instanceof Expr.Call inner && inner.function().equals("truncate")
+                    && inner.arguments().getFirst().equals(arguments.getFirst()));
+  }
+
+  /** The division rounds to the nearest value, which may be one unit beyond the expected one. */
+  private @Nullable Term roundToScale(String function, int scale) {
+    BigDecimal bound = dividend.bound.movePointRight(divisor.scale).add(BigDecimal.ONE);
+    Term nearest = new Term(divideToScale(scale), bound, scale);
+    Term product = nearest.combineWith("multiply", divisor, dividend.bound.add(divisor.bound), scale + divisor.scale);
+    Term remainder = dividend.addOrSubtract("subtract", product);
+    if (!nearest.fitsDecimal() || !remainder.fitsDecimal()) {
+      return null;
+    }
+    if (function.equals("round")) {
+      return nearest;
+    }
+    Expr direction =
+        switch (function) {
+          case "floor" -> createBigint(-1);
+          case "ceil" -> createBigint(1);
+          default -> createCall("negate", createSign(nearest));
+        };
+    Expr errorSign = createCall("multiply", createSign(remainder), createSign(divisor));
+    Expr stepCount = createCall("if", createCall("equal", errorSign, direction), direction, createBigint(0));
+    DataType type = createType(scale);
+    Expr unit = new Expr.Constant(type, BigDecimal.valueOf(1, scale));
+    Expr correction = new Expr.Call("multiply", type, List.of(stepCount.castTo(createType(0)), unit));
+    return new Term(new Expr.Call("add", type, List.of(nearest.value, correction)), bound, scale);
+  }
+
+  private static Expr createBigint(long value) { return new Expr.Constant(Types.BIGINT, value); }
+
+ private static Expr createSign(Term term) {
+    return createCall("sign", term.value).castTo(Types.BIGINT);
   }
 
   private Fraction applyOperator(String function, Fraction other) {

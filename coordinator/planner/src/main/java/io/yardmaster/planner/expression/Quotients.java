@@ -89,7 +89,7 @@ public final class Quotients {
    * then equals both the value that a client reads and a more precise result, such as its own
    * average. A number with fewer digits than the quotient shows, such as 0, was not read from it,
    * and is compared with its guard digits. A client may send what it read as a floating-point
-   * constant, so only an ordering reads the guard digits for one.
+   * constant, so only an ordering reads the guard digits for one. The same holds for two quotients, because each must equal the key of its group.
    */
   static List<Expr> roundForComparison(List<Expr> operands, boolean isOrdering) {
     if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
@@ -117,7 +117,7 @@ public final class Quotients {
       } else {
         int scale =
             Math.min(
-                Math.max(maxScale, findPreciseScale(value, operands)),
+                Math.max(maxScale, findPreciseScale(value, operands, isOrdering)),
                 getUnrounded(value).type().getScale());
         Expr rounded = scale > value.type().getScale() ? roundAndClamp(value, scale) : value;
         // The cast hides the guard digits, and its operand can still match a group key.
@@ -127,14 +127,9 @@ public final class Quotients {
     return result;
   }
 
-  /** Returns 0 unless all other {@code operands} are exact, and coarser than {@code quotient}. */
-  private static int findPreciseScale(Expr quotient, List<Expr> operands) {
-    int scale =
-        getUnrounded(quotient) instanceof Expr.Call call
-                && call.function().equals("divide")
-                && call.arguments().stream().noneMatch(Quotients::containsDivision)
-            ? Coercions.WIDE_DECIMAL.getScale()
-            : COMPUTED_SCALE;
+  /** Returns 0 unless each other operand is exact and coarser than {@code quotient}, or a quotient in an ordering. */
+  private static int findPreciseScale(Expr quotient, List<Expr> operands, boolean isOrdering) {
+    int scale = findReliableScale(quotient);
     List<Expr> others = new ArrayList<>(operands);
     others.remove(quotient);
     for (Expr other : others) {
@@ -142,15 +137,27 @@ public final class Quotients {
       if (type.equals(Coercions.UNKNOWN)) {
         continue;
       }
-      if (!Coercions.isExact(type)
-          || hasGuardDigits(other)
-          || type.getScale() >= quotient.type().getScale()) {
+      if (hasGuardDigits(other) && isOrdering) {
+        scale = Math.min(scale, Math.min(findReliableScale(other), findFreeScale(quotient.type())));
+      } else if (!Coercions.isExact(type) || hasGuardDigits(other) || type.getScale() >= quotient.type().getScale()) {
         return 0;
       }
       // The limit to which a large quotient is clamped must exceed the other operand.
-      scale = Math.min(scale, Types.MAX_DECIMAL_PRECISION - Coercions.getIntegerDigits(type));
+      scale = Math.min(scale, findFreeScale(type));
     }
     return scale;
+  }
+
+  private static int findReliableScale(Expr quotient) {
+    return getUnrounded(quotient) instanceof Expr.Call call
+            && call.function().equals("divide")
+            && call.arguments().stream().noneMatch(Quotients::containsDivision)
+        ? Coercions.WIDE_DECIMAL.getScale()
+        : COMPUTED_SCALE;
+  }
+
+  private static int findFreeScale(DataType type) {
+    return Types.MAX_DECIMAL_PRECISION - Coercions.getIntegerDigits(type);
   }
 
   private static boolean containsDivision(Expr value) {

@@ -57,18 +57,4 @@ class AnswerKnownIssuesTest {
     assertCorrectBehavior(
         () -> assertThatCode(() -> database.executeSql(sql)).doesNotThrowAnyException());
   }
-
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-26: inside a function, a quotient of integers is a DOUBLE",
-      withExceptions = KnownIssueError.class)
-  void storesRoundedIntegerQuotientExactly() {
-    List<String> rows =
-        database.executeSql(
-            "CREATE TABLE ticks (k BIGINT)" + IssueDatabase.ONE_BUCKET,
-            "INSERT INTO ticks VALUES (round(1799500000123456499 / 1000) + 2)",
-            "SELECT k FROM ticks");
-
-    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1799500000123458"));
-  }
 }
