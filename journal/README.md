@@ -128,3 +128,4 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Running the tests in parallel](parallel-tests.md)
 - Independent tests of [the write path](write-path-test.md), [load input](load-input-test.md), [the query path](query-path-test.md) and [jobs](jobs-test.md)
 - [Alternating runs against release 0.3.0](comparison-0.3.0.md)
+- [Production traffic on many machines](many-machines.md)

@@ -101,7 +101,8 @@ public final class SqlSession implements AutoCloseable {
               e instanceof EngineException failure
                   ? EngineErrors.translateFailure(failure)
                   : YardmasterException.from(e));
-      YardmasterException error = StatementRedactor.redactError(unredacted, request.text().sql(), request.parameters());
+      YardmasterException error =
+          StatementRedactor.redactError(unredacted, request.text().sql(), request.parameters());
       recorder.recordStatement(context, 0, error);
       throw error;
     }

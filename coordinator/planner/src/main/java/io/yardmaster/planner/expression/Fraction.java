@@ -1,12 +1,13 @@
 package io.yardmaster.planner.expression;
 
 import static io.yardmaster.planner.expression.Expressions.createCall;
-import java.util.Collections;
+
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +58,7 @@ record Fraction(Term dividend, Term divisor) {
     /** Makes zero NULL, for a divisor that becomes a factor of a dividend. */
     Term excludeZero() {
       Expr zero = Expressions.createConstant(0L).castTo(value.type());
-      return equals(ONE)
-          ? this
-          : new Term(createCall("nullif", value, zero), bound, scale);
+      return equals(ONE) ? this : new Term(createCall("nullif", value, zero), bound, scale);
     }
 
     boolean fitsDecimal() {
@@ -123,16 +122,22 @@ record Fraction(Term dividend, Term divisor) {
     Expr.Call rounding = isRound ? (Expr.Call) call.arguments().getLast() : call;
     List<Expr> arguments = rounding.arguments();
     Expr digits = arguments.size() == 1 ? Expressions.createConstant(0L) : arguments.getLast();
-    if (!(digits instanceof Expr.Constant(_, Long scale)) || scale < 0 || scale > Types.MAX_DECIMAL_PRECISION) {
+    if (!(digits instanceof Expr.Constant(_, Long scale))
+        || scale < 0
+        || scale > Types.MAX_DECIMAL_PRECISION) {
       return null;
     }
     operators.addAll(Collections.nCopies(ROUNDING_OPERATOR_COUNT, rounding.function()));
     Fraction operand = convertPart(arguments.getFirst(), operators);
-    Term result = operand == null ? null : operand.roundToScale(rounding.function(), scale.intValue());
+    Term result =
+        operand == null ? null : operand.roundToScale(rounding.function(), scale.intValue());
     return result == null ? null : new Fraction(result, ONE);
   }
 
-  /** Recognizes the derived function "round double", which ends with the engine's rounding of the same operand. */
+  /**
+   * Recognizes the derived function "round double", which ends with the engine's rounding of the
+   * same operand.
+   */
   private static boolean isRoundingAwayFromZero(Expr.Call call) {
     return call.function().equals("coalesce")
         && call.arguments().size() == 2
@@ -140,7 +145,9 @@ record Fraction(Term dividend, Term divisor) {
         && function.equals("round")
         && Expressions.containsNode(
             call.arguments().getFirst(),
-            node -> node instanceof Expr.Call inner && inner.function().equals("truncate")
+            node ->
+                node instanceof Expr.Call inner
+                    && inner.function().equals("truncate")
                     && inner.arguments().getFirst().equals(arguments.getFirst()));
   }
 
@@ -148,7 +155,9 @@ record Fraction(Term dividend, Term divisor) {
   private @Nullable Term roundToScale(String function, int scale) {
     BigDecimal bound = dividend.bound.movePointRight(divisor.scale).add(BigDecimal.ONE);
     Term nearest = new Term(divideToScale(scale), bound, scale);
-    Term product = nearest.combineWith("multiply", divisor, dividend.bound.add(divisor.bound), scale + divisor.scale);
+    Term product =
+        nearest.combineWith(
+            "multiply", divisor, dividend.bound.add(divisor.bound), scale + divisor.scale);
     Term remainder = dividend.addOrSubtract("subtract", product);
     if (!nearest.fitsDecimal() || !remainder.fitsDecimal()) {
       return null;
@@ -163,16 +172,20 @@ record Fraction(Term dividend, Term divisor) {
           default -> createCall("negate", createSign(nearest));
         };
     Expr errorSign = createCall("multiply", createSign(remainder), createSign(divisor));
-    Expr stepCount = createCall("if", createCall("equal", errorSign, direction), direction, createBigint(0));
+    Expr stepCount =
+        createCall("if", createCall("equal", errorSign, direction), direction, createBigint(0));
     DataType type = createType(scale);
     Expr unit = new Expr.Constant(type, BigDecimal.valueOf(1, scale));
-    Expr correction = new Expr.Call("multiply", type, List.of(stepCount.castTo(createType(0)), unit));
+    Expr correction =
+        new Expr.Call("multiply", type, List.of(stepCount.castTo(createType(0)), unit));
     return new Term(new Expr.Call("add", type, List.of(nearest.value, correction)), bound, scale);
   }
 
-  private static Expr createBigint(long value) { return new Expr.Constant(Types.BIGINT, value); }
+  private static Expr createBigint(long value) {
+    return new Expr.Constant(Types.BIGINT, value);
+  }
 
- private static Expr createSign(Term term) {
+  private static Expr createSign(Term term) {
     return createCall("sign", term.value).castTo(Types.BIGINT);
   }
 

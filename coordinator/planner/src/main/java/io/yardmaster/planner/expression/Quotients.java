@@ -89,7 +89,8 @@ public final class Quotients {
    * then equals both the value that a client reads and a more precise result, such as its own
    * average. A number with fewer digits than the quotient shows, such as 0, was not read from it,
    * and is compared with its guard digits. A client may send what it read as a floating-point
-   * constant, so only an ordering reads the guard digits for one. The same holds for two quotients, because each must equal the key of its group.
+   * constant, so only an ordering reads the guard digits for one. The same holds for two quotients,
+   * because each must equal the key of its group.
    */
   static List<Expr> roundForComparison(List<Expr> operands, boolean isOrdering) {
     if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
@@ -127,7 +128,10 @@ public final class Quotients {
     return result;
   }
 
-  /** Returns 0 unless each other operand is exact and coarser than {@code quotient}, or a quotient in an ordering. */
+  /**
+   * Returns 0 unless each other operand is exact and coarser than {@code quotient}, or a quotient
+   * in an ordering.
+   */
   private static int findPreciseScale(Expr quotient, List<Expr> operands, boolean isOrdering) {
     int scale = findReliableScale(quotient);
     List<Expr> others = new ArrayList<>(operands);
@@ -139,7 +143,9 @@ public final class Quotients {
       }
       if (hasGuardDigits(other) && isOrdering) {
         scale = Math.min(scale, Math.min(findReliableScale(other), findFreeScale(quotient.type())));
-      } else if (!Coercions.isExact(type) || hasGuardDigits(other) || type.getScale() >= quotient.type().getScale()) {
+      } else if (!Coercions.isExact(type)
+          || hasGuardDigits(other)
+          || type.getScale() >= quotient.type().getScale()) {
         return 0;
       }
       // The limit to which a large quotient is clamped must exceed the other operand.

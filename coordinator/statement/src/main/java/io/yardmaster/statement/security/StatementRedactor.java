@@ -1,8 +1,7 @@
 package io.yardmaster.statement.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
@@ -10,12 +9,14 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlLexer;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes passwords and keys from statement text that goes into a log, a profile, the process list
@@ -36,7 +37,7 @@ public final class StatementRedactor {
   private static final ImmutableSet<String> NAME_PREFIXES = ImmutableSet.of("FOR", "@", "ROLE");
   private static final ImmutableSet<String> ASSIGNMENTS = ImmutableSet.of("=", ":=", ":", ">");
   private static final ImmutableSet<String> VALUE_ENDS = ImmutableSet.of(",", ")", ";");
-  
+
   /** In these statements, a word that is assigned to a secret's name is its value, not a column. */
   private static final ImmutableSet<String> CONFIGURATION_VERBS =
       ImmutableSet.of("SET", "ADMIN", "CREATE", "ALTER", "LOAD", "EXPORT", "BACKUP", "RESTORE");
@@ -80,8 +81,8 @@ public final class StatementRedactor {
   private final StringBuilder text = new StringBuilder();
   private final Set<String> secrets = new LinkedHashSet<>();
   private final Iterator<@Nullable Object> parameters;
-private State state = State.PLAIN;
-private boolean isConfiguration;
+  private State state = State.PLAIN;
+  private boolean isConfiguration;
   private boolean isAccountStatement;
   private boolean masksAllStrings;
   private boolean hasSecretParameter;
@@ -125,11 +126,16 @@ private boolean isConfiguration;
    * could otherwise push a statement out of the audit log.
    */
   public static String redactText(String sql) {
-    return Ascii.truncate(new StatementRedactor(sql, List.of(), MAX_LENGTH).text, MAX_LENGTH, "...");
+    return Ascii.truncate(
+        new StatementRedactor(sql, List.of(), MAX_LENGTH).text, MAX_LENGTH, "...");
   }
 
-  /** Masks the secrets of {@code sql} and its {@code parameters} in {@code error}. A syntax error keeps only its position. */
-  public static YardmasterException redactError(YardmasterException error, String sql, List<@Nullable Object> parameters) {
+  /**
+   * Masks the secrets of {@code sql} and its {@code parameters} in {@code error}. A syntax error
+   * keeps only its position.
+   */
+  public static YardmasterException redactError(
+      YardmasterException error, String sql, List<@Nullable Object> parameters) {
     if (!SENSITIVE_SYNTAX.matcher(sql).find()) {
       return error;
     }
@@ -226,7 +232,9 @@ private boolean isConfiguration;
             || (token.getType() == SqlLexer.IDENTIFIER && QUOTES.matches(spelling.charAt(0)));
     boolean isSecretPosition =
         secretExpressionDepth > 0 || (state != State.PLAIN && state != State.AFTER_IDENTIFIER);
-    if (spelling.equals("?")) { readParameter(isSecretPosition || masksAllStrings); }
+    if (spelling.equals("?")) {
+      readParameter(isSecretPosition || masksAllStrings);
+    }
     trackParentheses(spelling);
     boolean isValue = isString || !VALUE_ENDS.contains(spelling);
     if (state == State.IN_VALUE && isValue && (isString || !followsSpace)) {

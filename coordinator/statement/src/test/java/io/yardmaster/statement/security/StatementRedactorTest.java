@@ -84,7 +84,8 @@ class StatementRedactorTest {
   void masksKeyInError(ErrorCode code, String message, String expectedMessage) {
     String sql = "SELECT * FROM S3(\"s3.secret_key\" = \"wJal/rXU\")";
 
-    assertThat(StatementRedactor.redactError(new YardmasterException(code, message), sql, List.of()))
+    assertThat(
+            StatementRedactor.redactError(new YardmasterException(code, message), sql, List.of()))
         .hasMessage(expectedMessage);
   }
 

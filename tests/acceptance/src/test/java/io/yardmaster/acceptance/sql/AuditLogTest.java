@@ -1,11 +1,11 @@
 package io.yardmaster.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.linesOf;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
@@ -82,8 +82,9 @@ class AuditLogTest {
   void masksBoundSecretInError() throws SQLException {
     try (Connection connection = database.openConnection("mysql", "useServerPrepStmts=true")) {
       executeSql(connection, "CREATE TABLE sessions (k INT, token BIGINT) UNIQUE KEY (k)");
-executeSql(connection, "INSERT INTO sessions VALUES (1, 1)");
-      try (var statement = connection.prepareStatement("UPDATE sessions SET token = ? WHERE k = 1")) {
+      executeSql(connection, "INSERT INTO sessions VALUES (1, 1)");
+      try (var statement =
+          connection.prepareStatement("UPDATE sessions SET token = ? WHERE k = 1")) {
         statement.setString(1, "wJal/rXU");
 
         assertThatThrownBy(statement::execute).hasMessageContaining("'***'");
