@@ -34,6 +34,7 @@ import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.query.resource.PublishLatencyListener;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.RpcSettings;
@@ -85,7 +86,10 @@ public final class Coordinator implements AutoCloseable {
               IngestSettings.ALL,
               StatementSettings.ALL,
               List.<Setting<?>>of(
-                  ReplicaCheck.INTERVAL, ResultCache.VERIFIED_ROWS_PER_SECOND, ResultCache.MAX_LAG),
+                  ReplicaCheck.INTERVAL,
+                  ResultCache.VERIFIED_ROWS_PER_SECOND,
+                  ResultCache.MAX_LAG,
+                  KeyedViewStore.MIN_ROW_COUNT),
               QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();

@@ -22,6 +22,7 @@ import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.keyed.KeyedSubplans;
 import io.yardmaster.query.lookup.LookUpHistory;
 import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.DistributionLimits;
@@ -111,8 +112,11 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 node instanceof PhysicalPlan.Gather gather
                     ? describeCacheMode(gather, isHeavy)
                     : "");
+    KeyedSubplans keyedSubplans =
+        new KeyedSubplans(isHeavy ? null : services.resultCache(), image, services.pruner());
     return ImmutableList.copyOf(
-        Iterables.concat(lines, LookUpPlanner.describeLookUps(plan, image)));
+        Iterables.concat(
+            lines, keyedSubplans.explainPlan(plan), LookUpPlanner.describeLookUps(plan, image)));
   }
 
   private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {

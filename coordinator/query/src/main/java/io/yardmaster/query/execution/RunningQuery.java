@@ -19,6 +19,7 @@ import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
+import io.yardmaster.query.keyed.KeyedSubplans;
 import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
@@ -54,6 +55,7 @@ final class RunningQuery implements QueryResult {
   private final RetryPolicy retryPolicy;
   private final LookUpInputs lookUpInputs;
   private final LookUpPlanner lookUps;
+  private final KeyedSubplans keyedSubplans;
   private final PlanCost cost;
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
@@ -71,6 +73,11 @@ final class RunningQuery implements QueryResult {
     this.retryPolicy = new RetryPolicy(control, admission.getMemory(MemoryShare.QUERIES));
     this.cost = PlanCost.estimate(plan, image.catalog());
     this.dispatchContext = createDispatchContext(image);
+    this.keyedSubplans =
+        new KeyedSubplans(
+            options.resultCacheEnabled() && !cost.isHeavy() ? services.resultCache() : null,
+            image,
+            services.pruner());
     this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), this::tryReadInput);
     this.lookUpInputs = new LookUpInputs(services.distributionLimits().maxBroadcastBytes());
   }
@@ -102,7 +109,10 @@ final class RunningQuery implements QueryResult {
     return attempt == null
         ? List.of()
         : ImmutableList.copyOf(
-            Iterables.concat(attempt.describeExecution(), lookUpInputs.describeExecution()));
+            Iterables.concat(
+                attempt.describeExecution(),
+                keyedSubplans.describeExecution(),
+                lookUpInputs.describeExecution()));
   }
 
   @Override
@@ -141,13 +151,16 @@ final class RunningQuery implements QueryResult {
           control.awaitPermit(
               control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getPermitBytes()));
     }
+    LogicalPlan remainingPlan = keyedSubplans.substituteAnswers(plan, control);
     try {
-      runAttempts(lookUps.rewritePlan(plan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
+      runAttempts(
+          lookUps.rewritePlan(remainingPlan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
       lookUps.recordSuccess();
     } catch (LargeInputException _) {
       services.restartCounter().increment();
-      runAttempts(plan, QueryAttempt::fillBuffer, _ -> false);
+      runAttempts(remainingPlan, QueryAttempt::fillBuffer, _ -> false);
     }
+    keyedSubplans.finishScans();
     return requireNonNull(attempt);
   }
 

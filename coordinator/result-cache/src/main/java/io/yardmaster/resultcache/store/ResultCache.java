@@ -50,6 +50,7 @@ public final class ResultCache {
   private final EntryRefresher refresher;
   private final EntryCompactor compactor;
   private final PanePrefetcher prefetcher;
+  private final KeyedViewStore keyedViews;
 
   private ResultCache(CacheEnvironment environment, EntryCopier copier) {
     Admission admission = environment.admission();
@@ -71,6 +72,7 @@ public final class ResultCache {
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
+    keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store));
   }
 
   /** Starts a cache that has no peers. */
@@ -99,9 +101,14 @@ public final class ResultCache {
     return new CacheReader(services, store, policy, scheduler, image, queryScanner);
   }
 
+  public KeyedViewStore getKeyedViews() {
+    return keyedViews;
+  }
+
   /** Drops every entry, and with it its memory and its subscription. */
   public void removeAllEntries() {
     store.removeAllEntries();
+    keyedViews.removeAllEntries();
   }
 
   @CanIgnoreReturnValue
@@ -122,6 +129,7 @@ public final class ResultCache {
     List<CacheEntry> entries = auditor.auditEntries(store.removeExpiredStates());
     refresher.refreshEntries(entries, environment.newestImage().get());
     prefetcher.prefetchPane(entries, environment.newestImage().get());
+    keyedViews.sweepEntries(environment.newestImage().get());
     compactor.compactEntries(entries);
   }
 }

@@ -62,6 +62,8 @@ final class MetricDescriptions implements MeterFilter {
           "Queries started again, with another plan or without a node";
       case "yardmaster.query.result_cache.requests" ->
           "Partitions taken from the result cache (hit) or scanned (miss)";
+      case "yardmaster.query.result_cache.keyed_bytes" ->
+          "The part of the result cache that keyed views hold";
       case "yardmaster.query.result_cache.shared" -> "Waits for a build that another query started";
       case "yardmaster.query.result_cache.builds" ->
           "Builds of cache entries: scanned, copied from a peer, or failed";

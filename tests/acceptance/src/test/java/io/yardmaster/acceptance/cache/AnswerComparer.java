@@ -32,18 +32,20 @@ final class AnswerComparer implements AutoCloseable {
     final LongAdder samples = new LongAdder();
     final LongAdder maintainedSamples = new LongAdder();
     final LongAdder prunedSamples = new LongAdder();
+    final LongAdder keyedSamples = new LongAdder();
     final Set<Integer> answerHashes = ConcurrentHashMap.newKeySet();
 
     @Override
     public String toString() {
-      return "comparisons=%s nonEmpty=%s distinctAnswers=%d samples=%s maintained=%s pruned=%s"
+      return "comparisons=%s nonEmpty=%s distinctAnswers=%d samples=%s maintained=%s pruned=%s keyed=%s"
           .formatted(
               comparisons,
               nonEmptyComparisons,
               answerHashes.size(),
               samples,
               maintainedSamples,
-              prunedSamples);
+              prunedSamples,
+              keyedSamples);
     }
   }
 
@@ -96,6 +98,7 @@ final class AnswerComparer implements AutoCloseable {
   private void sampleSource(Connection session, String sql) {
     String plan = String.join("\n", readRows(session, "EXPLAIN ANALYZE " + sql));
     counters.samples.increment();
+    counters.keyedSamples.add(plan.contains("source=maintained") ? 1 : 0);
     counters.prunedSamples.add(plan.contains("prunedPartitions=") ? 1 : 0);
     if (plan.contains("maintainedPartitions=") && !OTHER_SOURCE.matcher(plan).find()) {
       counters.maintainedSamples.increment();

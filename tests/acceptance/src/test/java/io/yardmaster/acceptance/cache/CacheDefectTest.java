@@ -7,6 +7,7 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.server.Coordinator;
 import io.yardmaster.testing.TestCluster;
@@ -47,6 +48,7 @@ class CacheDefectTest {
         Coordinator.start(
             Settings.load(member.configFile())
                 .with(CoordinatorSettings.DATA_DIRECTORY, member.dataDirectory().toString())
+                .with(KeyedViewStore.MIN_ROW_COUNT, "0")
                 .with(ResultCache.VERIFIED_ROWS_PER_SECOND, "0"),
             source -> new DefectiveDeltaSource(source, currentDefect::get));
     Polling.requireWithin(
@@ -71,8 +73,19 @@ class CacheDefectTest {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void comparisonWithScansFindsTheDefect(Defect defect) {
+    requireDifference(defect, Panel.Kind.SINGLE_TABLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DROPPED", "REPEATED"})
+  void comparisonOfKeyedPanelsFindsTheDefect(Defect defect) {
+    requireDifference(defect, Panel.Kind.KEYED);
+  }
+
+  private static void requireDifference(Defect defect, Panel.Kind panelKind) {
     GeneratedWorkload workload =
-        new GeneratedWorkload(SEED, testCluster.getCluster().getCoordinators(), PANELS_PER_TABLE);
+        new GeneratedWorkload(
+            SEED, testCluster.getCluster().getCoordinators(), panelKind, PANELS_PER_TABLE);
     workload.addTables();
     runRounds(workload, 2, new AnswerComparer.Counters());
     AnswerComparer.Counters counters = new AnswerComparer.Counters();

@@ -8,6 +8,7 @@ import io.yardmaster.acceptance.cache.TableWriter.Ddl;
 import io.yardmaster.cli.Main;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
@@ -42,7 +43,11 @@ class CacheDifferentialTest {
   }
 
   private record Schedule(
-      int panelsPerTable, int roundCount, int queriesPerRound, int roundsPerFault) {}
+      Panel.Kind panelKind,
+      int panelsPerTable,
+      int roundCount,
+      int queriesPerRound,
+      int roundsPerFault) {}
 
   private final AnswerComparer.Counters counters = new AnswerComparer.Counters();
   private TestCluster testCluster;
@@ -56,14 +61,28 @@ class CacheDifferentialTest {
   @Test
   void cachedAnswersEqualScans() throws IOException {
     startCluster(TestCluster.builder());
-    runRounds(new Schedule(4, 10, 240, 6));
+    runRounds(new Schedule(Panel.Kind.SINGLE_TABLE, 4, 10, 240, 6));
+  }
+
+  @Test
+  void keyedAnswersEqualScans() throws IOException {
+    startCluster(
+        TestCluster.builder().putCoordinatorSetting(KeyedViewStore.MIN_ROW_COUNT.name(), "0"));
+    runRounds(
+        new Schedule(Panel.Kind.KEYED, 4, Integer.getInteger("yardmaster.roundCount", 8), 240, 4));
   }
 
   @Test
   @Tag("long")
   void aMillionCachedAnswersEqualScans() throws IOException {
     startCluster(TestCluster.builder().addCoordinatorJvmOption("-XX:TieredStopAtLevel=4"));
-    runRounds(new Schedule(10, Integer.getInteger("yardmaster.roundCount", 420), 800, 14));
+    runRounds(
+        new Schedule(
+            Panel.Kind.SINGLE_TABLE,
+            10,
+            Integer.getInteger("yardmaster.roundCount", 420),
+            800,
+            14));
   }
 
   private void startCluster(TestCluster.Builder builder) {
@@ -78,7 +97,8 @@ class CacheDifferentialTest {
 
   private void runRounds(Schedule schedule) throws IOException {
     GeneratedWorkload workload =
-        new GeneratedWorkload(SEED, cluster.getCoordinators(), schedule.panelsPerTable());
+        new GeneratedWorkload(
+            SEED, cluster.getCoordinators(), schedule.panelKind(), schedule.panelsPerTable());
     addAdoptedTables(workload);
     List<GeneratedTable> nativeTables = workload.addTables();
     workload.compareAnswers(WARM_UP_QUERY_COUNT, new AnswerComparer.Counters());
@@ -98,14 +118,17 @@ class CacheDifferentialTest {
       cluster.getCoordinators().forEach(CacheDifferentialTest::assertNoFailedVerification);
       System.out.printf("seed=%d round=%d %s%n", SEED, round, counters);
     }
-    assertCoverage();
+    assertCoverage(schedule.panelKind());
   }
 
-  private void assertCoverage() {
+  private void assertCoverage(Panel.Kind panelKind) {
     assertThat(counters.nonEmptyComparisons.sum()).isGreaterThan(counters.comparisons.sum() / 2);
-    assertThat(counters.maintainedSamples.doubleValue() / counters.samples.doubleValue())
+    boolean isKeyed = panelKind == Panel.Kind.KEYED;
+    assertThat(
+            (isKeyed ? counters.keyedSamples : counters.maintainedSamples).doubleValue()
+                / counters.samples.doubleValue())
         .as("the share of samples that advanced entries answered")
-        .isGreaterThan(0.53);
+        .isGreaterThan(isKeyed ? 0.3 : 0.53);
   }
 
   /** Loads tables in the previous coordinator's layout, and has new coordinators adopt them. */

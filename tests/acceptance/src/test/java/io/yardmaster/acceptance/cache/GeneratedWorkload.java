@@ -26,12 +26,15 @@ final class GeneratedWorkload {
 
   private final SplittableRandom random;
   private final List<Member> coordinators;
+  private final Panel.Kind panelKind;
   private final int panelsPerTable;
   private final List<GeneratedTable> tables = new ArrayList<>();
   private final List<Panel> panels = new ArrayList<>();
 
   /** Creates the database and its dimension table. */
-  GeneratedWorkload(long seed, List<Member> coordinators, int panelsPerTable) {
+  GeneratedWorkload(
+      long seed, List<Member> coordinators, Panel.Kind panelKind, int panelsPerTable) {
+    this.panelKind = panelKind;
     this.random = new SplittableRandom(seed);
     this.coordinators = coordinators;
     this.panelsPerTable = panelsPerTable;
@@ -53,7 +56,7 @@ final class GeneratedWorkload {
       tables.add(table);
       addedTables.add(table);
       for (int index = 0; index < panelsPerTable; index++) {
-        panels.add(Panel.generate(table, random));
+        panels.add(generatePanel(table));
       }
     }
     return addedTables;
@@ -64,7 +67,7 @@ final class GeneratedWorkload {
   }
 
   void replacePanel() {
-    panels.set(random.nextInt(panels.size()), Panel.generate(chooseFrom(tables), random));
+    panels.set(random.nextInt(panels.size()), generatePanel(chooseFrom(tables)));
   }
 
   /** Applies {@code ddl} to one of {@code candidates}. */
@@ -129,6 +132,11 @@ final class GeneratedWorkload {
 
   <T> T chooseFrom(List<T> options) {
     return options.get(random.nextInt(options.size()));
+  }
+
+  private Panel generatePanel(GeneratedTable table) {
+    GeneratedTable otherTable = panelKind == Panel.Kind.KEYED ? chooseFrom(tables) : table;
+    return Panel.generate(panelKind, table, otherTable, random);
   }
 
   private void runComparer(

@@ -25,7 +25,7 @@ record Panel(String template) {
               .omitEmptyStrings()
               .withKeyValueSeparator(" := ")
               .split(
-                  """
+"""
                   query := {grouped}|{grouped}|{grouped}|{top}|{top}|{joined}|SELECT {measures} FROM {input}
                   input := #table t WHERE {filter}|#table t WHERE {filter} AND {filter}|#table t WHERE {window}|#table t WHERE {window} AND {filter}
                   grouped := SELECT {group}, {measures} FROM {input} GROUP BY 1\
@@ -60,11 +60,54 @@ record Panel(String template) {
                   window := ts {operator} '?seen'|seen {operator} '?seen'|ts BETWEEN '?seen' AND '?seen' + INTERVAL 1 HOUR\
                   |seen > '?seen' - INTERVAL 1 HOUR AND seen < '?seen'|epoch >= ?epoch - 3600 AND epoch <= ?epoch|unix_timestamp(seen) > ?epoch\
                   |epoch {operator} ?epoch|timestampdiff(MINUTE, seen, '?seen') {operator} 20|(seen > '?seen' OR seen IS NULL)
-                  """));
+                  keyed := SELECT {group}, {exact} FROM {relation} WHERE {outer} GROUP BY 1|SELECT {exact}, {exact} FROM {relation} WHERE {outer}\
+                  |SELECT {column}, {column}, id FROM {relation} WHERE {outer} ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
+                  |SELECT {group}, {exact} FROM {relation} WHERE {outer} GROUP BY 1|{latest}|{latest}|{distinct}
+                  relation := {pair}|{pair}|{pair}|{matched}|{matched}|{unmatched}|{counted}|{dimension}
+                  pair := (SELECT a.id, a.ts, a.hub, b.weight, a.price, b.ratio, b.status, a.seen, b.epoch, b.stops FROM {pairs}) j
+                  pairs := #table a {join} #other b ON {key}|#table a {join} #other b ON {key} AND a.weight {operator} b.weight\
+                  |#table a RIGHT JOIN (SELECT * FROM #other WHERE hub > 0) b ON {key}|#table a JOIN #other b ON a.id = b.id LEFT JOIN #table c ON c.id = b.id AND c.hub = 1
+                  key := a.id = b.id|a.id = b.id|a.id <=> b.id|a.id = b.id AND a.hub = b.hub|a.id = b.stops
+                  matched := (SELECT * FROM #table a WHERE {exists} (SELECT 1 FROM #other b WHERE {key} AND {inner})) j
+                  exists := EXISTS|NOT EXISTS|NOT EXISTS
+                  unmatched := (SELECT a.* FROM #table a LEFT JOIN (SELECT id FROM #other WHERE {inner}) b ON a.id = b.id WHERE b.id IS NULL) j
+                  counted := (SELECT a.id, ts, hub, total AS weight, price, ratio, status, seen, epoch, hubs AS stops FROM #table a\
+                   {join} (SELECT id, sum(weight) AS total, count(DISTINCT hub) AS hubs FROM #other GROUP BY id) b ON a.id = b.id) j
+                  dimension := (SELECT a.id, a.ts, a.hub, b.weight, a.price, b.ratio, b.status, a.seen, b.epoch, region AS stops\
+                   FROM #table a JOIN #other b ON a.id = b.id {join} #regions r ON b.hub = r.hub_id) j
+                  latest := SELECT hub, count(*), sum(weight), max(seen) FROM (SELECT hub, weight, seen, row_number() OVER (PARTITION BY id\
+                   ORDER BY seen {recency}, hub, weight {direction}) AS position FROM #table WHERE {inner}) j WHERE position = 1 AND hub {operator} ?hub GROUP BY 1\
+                  |SELECT minutes % 4, count(*), min(last) FROM (SELECT max_by(minute(seen), seen) AS minutes, max(seen) AS last FROM #table WHERE {inner} GROUP BY id) j GROUP BY 1\
+                  |SELECT first % 7, count(*) FROM (SELECT id, min(epoch) AS first FROM #table WHERE hub > 0 GROUP BY id) j GROUP BY 1\
+                  |SELECT status, count(*) FROM #other b JOIN (SELECT id, max(seen) AS last FROM #table WHERE {inner} GROUP BY id) a ON a.id = b.id WHERE minute(last) > 9 GROUP BY 1
+                  recency := DESC|DESC|DESC NULLS FIRST
+                  distinct := SELECT count(DISTINCT id) FROM #table WHERE {inner}|SELECT {group}, count(DISTINCT id) FROM #table WHERE {inner} GROUP BY 1\
+                  |SELECT count(DISTINCT id) FROM {pair} WHERE {inner}
+                  inner := {since}|{since}|{since} AND hub = ?hub|{since} AND weight > 0|status <> 'lost'|seen >= '?seen' - INTERVAL 1 HOUR AND seen {before} '?seen'
+                  since := seen >= '?seen'|seen > '?seen'
+                  before := <|<=
+                  outer := {filter}|{window}|{window} AND {filter}|hub = ?hub AND seen > '?seen'|TRUE
+                  exact := count(*)|count({column})|sum({number})|sum({number})|avg({number})|min({column})|max({column})|count(DISTINCT {column})|sum(ratio)
+"""));
 
-  static Panel generate(GeneratedTable table, RandomGenerator random) {
+  enum Kind {
+    /** Reads one table, and possibly the small dimension. */
+    SINGLE_TABLE("query"),
+    /** Joins or groups by {@code id}. The coordinators need a minimum of 0 rows for keyed views. */
+    KEYED("keyed");
+
+    private final String rule;
+
+    Kind(String rule) {
+      this.rule = rule;
+    }
+  }
+
+  static Panel generate(
+      Kind kind, GeneratedTable table, GeneratedTable otherTable, RandomGenerator random) {
     return new Panel(
-        expandRule("query", random)
+        expandRule(kind.rule, random)
+            .replace("#other", otherTable.getQualifiedName())
             .replace("#table", table.getQualifiedName())
             .replace("#regions", GeneratedTable.DATABASE + ".regions"));
   }

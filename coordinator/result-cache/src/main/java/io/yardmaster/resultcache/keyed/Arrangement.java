@@ -1,0 +1,128 @@
+package io.yardmaster.resultcache.keyed;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.delta.Delta;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of one version of one partition, indexed by a key column. They are the sum of runs of
+ * geometrically falling sizes, so successive versions share nearly all their memory. Immutable.
+ *
+ * @param layout the columns that every run has
+ */
+public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs) {
+  /** A run is merged with the later ones once it has at most this many times their rows. */
+  private static final int RUN_SIZE_RATIO = 4;
+
+  /** {@link #mergeSmallRuns} takes a few milliseconds. */
+  private static final int MAX_SMALL_MERGE_ROW_COUNT = 1 << 14;
+
+  /**
+   * Returns the rows at {@code newVersion}, which may be an earlier one.
+   *
+   * @param deltas lead to that version, and have the columns of {@code newLayout}, a subset
+   */
+  public Arrangement applyDeltas(long newVersion, KeyedColumns newLayout, List<Delta> deltas) {
+    return addRows(newVersion, newLayout, WeightedRows.sumDeltas(deltas, newLayout.getTypes()));
+  }
+
+  public Arrangement mergeSmallRuns() {
+    List<HashRun> dueRuns = findDueRuns(MAX_SMALL_MERGE_ROW_COUNT);
+    if (dueRuns.isEmpty()) {
+      return this;
+    }
+    HashRun.Merge merge = new HashRun.Merge(layout, dueRuns);
+    IntStream.range(0, merge.getStepCount()).forEach(merge::runStep);
+    return replaceRuns(dueRuns, merge.finishRun());
+  }
+
+  /** Returns the runs of the largest merge that is due and too long for {@link #mergeSmallRuns}. */
+  public List<HashRun> findLargeMerge() {
+    // A small merge may replace the last runs meanwhile.
+    int end = runs.size();
+    while (end > 0
+        && HashRun.countRows(runs.subList(end - 1, runs.size())) <= MAX_SMALL_MERGE_ROW_COUNT) {
+      end--;
+    }
+    return new Arrangement(layout, version, runs.subList(0, end)).findDueRuns(Long.MAX_VALUE);
+  }
+
+  /** Has no effect unless this version has all of {@code originals}. */
+  public Arrangement replaceRuns(List<HashRun> originals, HashRun merged) {
+    int start = Collections.indexOfSubList(runs, originals);
+    if (start < 0) {
+      return this;
+    }
+    List<HashRun> newRuns = new ArrayList<>(runs);
+    newRuns.subList(start, start + originals.size()).clear();
+    newRuns.add(start, merged);
+    return new Arrangement(layout, version, List.copyOf(newRuns));
+  }
+
+  public long getRetainedBytes() {
+    return runs.stream().mapToLong(HashRun::getRetainedBytes).sum();
+  }
+
+  long countStoredRows() {
+    return HashRun.countRows(runs);
+  }
+
+  long estimateKeyCount() {
+    return runs.stream().mapToLong(HashRun::estimateKeyCount).max().orElse(0);
+  }
+
+  Arrangement addRows(long newVersion, KeyedColumns newLayout, Batch weightedRows) {
+    List<HashRun> newRuns = new ArrayList<>(runs);
+    if (weightedRows.getRowCount() > 0) {
+      newRuns.add(HashRun.ofWeightedRows(newLayout, weightedRows));
+    }
+    return new Arrangement(newLayout, newVersion, List.copyOf(newRuns));
+  }
+
+  /** Adds the rows of {@code keys}, with the {@code selected} columns, to {@code output}. */
+  void readKeys(KeySet keys, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+    List<Batch> batches = new ArrayList<>();
+    runs.forEach(run -> run.readKeys(keys, selected, limit, batches));
+    if (runs.stream().anyMatch(HashRun::hasRemovals)) {
+      output.add(WeightedRows.expandRows(sumBatches(batches, selected), 1));
+    } else {
+      batches.forEach(batch -> output.add(WeightedRows.expandRows(batch, 1)));
+    }
+  }
+
+  /** Returns the weighted rows in which {@code column} exceeds {@code maxValue}. */
+  Batch readRowsAbove(Column column, long maxValue, KeyedColumns selected, RowLimit limit) {
+    List<Batch> batches = new ArrayList<>();
+    runs.forEach(run -> run.readRowsAbove(column, maxValue, selected, limit, batches));
+    return sumBatches(batches, selected);
+  }
+
+  private Batch sumBatches(List<Batch> batches, KeyedColumns selected) {
+    Batch rows =
+        WeightedRows.cancelRemovals(
+            WeightedRows.concatenateBatches(
+                batches, WeightedRows.appendWeightType(selected.getTypes())));
+    checkState(
+        !WeightedRows.hasRemovals(rows),
+        "A delta up to version=%s removes an unknown row",
+        version);
+    return rows;
+  }
+
+  private List<HashRun> findDueRuns(long maxRowCount) {
+    for (int start = 0; start < runs.size() - 1; start++) {
+      long laterRowCount = HashRun.countRows(runs.subList(start + 1, runs.size()));
+      long rowCount = HashRun.countRows(runs.subList(start, start + 1));
+      if (rowCount <= RUN_SIZE_RATIO * laterRowCount && rowCount + laterRowCount <= maxRowCount) {
+        return runs.subList(start, runs.size());
+      }
+    }
+    return List.of();
+  }
+}

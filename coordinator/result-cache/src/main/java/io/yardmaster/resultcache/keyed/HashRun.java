@@ -1,0 +1,150 @@
+package io.yardmaster.resultcache.keyed;
+
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.protocol.Column;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+
+/**
+ * Immutable {@link WeightedRows} in a power of two of {@link HashSegment}s. All runs order their
+ * rows by the same hash, so a merge or a pass over all keys works on one small range at a time.
+ */
+public final class HashRun {
+  private static final int MAX_ROWS_PER_SEGMENT = 1 << 15;
+
+  /** Bounds the memory of a merge, whose segments are as large as their most frequent key. */
+  private static final int MAX_MERGED_SEGMENT_ROW_COUNT = 1 << 21;
+
+  private final KeyedColumns layout;
+  private final List<HashSegment> segments;
+  private final int prefixShift;
+  private final long rowCount;
+  private final long retainedBytes;
+  private final boolean hasRemovals;
+
+  private HashRun(KeyedColumns layout, List<HashSegment> segments) {
+    this.layout = layout;
+    this.segments = segments;
+    prefixShift = KeySet.HASH_BITS - Integer.numberOfTrailingZeros(segments.size());
+    rowCount = segments.stream().mapToLong(HashSegment::getRowCount).sum();
+    retainedBytes = segments.stream().mapToLong(HashSegment::getRetainedBytes).sum();
+    hasRemovals = segments.stream().anyMatch(HashSegment::hasRemovals);
+  }
+
+  /** Returns the run that adds the rows of {@code batches}, which have no weights. */
+  public static HashRun ofRows(KeyedColumns layout, List<Batch> batches) {
+    return ofWeightedRows(
+        layout,
+        WeightedRows.appendWeights(WeightedRows.concatenateBatches(batches, layout.getTypes()), 1));
+  }
+
+  static HashRun ofWeightedRows(KeyedColumns layout, Batch rows) {
+    return new HashRun(layout, List.of(new HashSegment(rows, layout.keyIndex(), 0)));
+  }
+
+  /** A merge of runs with one layout, in steps that threads may take in any order. */
+  public static final class Merge {
+    private final KeyedColumns layout;
+    private final List<HashRun> runs;
+    private final int prefixBits;
+    private final AtomicReferenceArray<HashSegment> segments;
+
+    public Merge(KeyedColumns layout, List<HashRun> runs) {
+      this.layout = layout;
+      this.runs = List.copyOf(runs);
+      prefixBits = KeySet.computePrefixBits(countRows(runs), MAX_ROWS_PER_SEGMENT);
+      segments = new AtomicReferenceArray<>(1 << prefixBits);
+    }
+
+    public int getStepCount() {
+      return segments.length();
+    }
+
+    public void runStep(int step) {
+      List<Batch> batches = new ArrayList<>();
+      RowLimit limit = new RowLimit(MAX_MERGED_SEGMENT_ROW_COUNT);
+      runs.forEach(run -> run.readKeys(KeySet.ofPrefix(step, prefixBits), layout, limit, batches));
+      Batch rows =
+          WeightedRows.concatenateBatches(
+              batches, WeightedRows.appendWeightType(layout.getTypes()));
+      segments.set(
+          step, new HashSegment(WeightedRows.cancelRemovals(rows), layout.keyIndex(), prefixBits));
+    }
+
+    /** Requires that all steps have run. */
+    public HashRun finishRun() {
+      return new HashRun(
+          layout, IntStream.range(0, getStepCount()).mapToObj(segments::get).toList());
+    }
+  }
+
+  static long countRows(List<HashRun> runs) {
+    return runs.stream().mapToLong(run -> run.rowCount).sum();
+  }
+
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  long estimateKeyCount() {
+    return segments.stream().mapToLong(HashSegment::getUsedSlotCount).sum();
+  }
+
+  boolean hasRemovals() {
+    return hasRemovals;
+  }
+
+  /**
+   * Adds the weighted rows of {@code keys}, with the {@code selected} columns, to {@code output}.
+   */
+  void readKeys(KeySet keys, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+    List<Integer> indexes = findIndexes(selected);
+    LongList hashes = keys.hashes();
+    int end = 0;
+    for (long prefix = keys.low() >>> prefixShift;
+        prefix <= keys.high() >>> prefixShift;
+        prefix++) {
+      HashSegment segment = segments.get((int) prefix);
+      long high = Math.min(keys.high(), ((prefix + 1) << prefixShift) - 1);
+      if (hashes == null) {
+        long low = Math.max(keys.low(), prefix << prefixShift);
+        addRows(segment.readRange(low, high, limit), indexes, output);
+        continue;
+      }
+      int start = end;
+      while (end < hashes.size() && hashes.getLong(end) <= high) {
+        end++;
+      }
+      if (end > start) {
+        addRows(segment.readKeys(hashes, start, end, limit), indexes, output);
+      }
+    }
+  }
+
+  /** Like {@link #readKeys}, for the rows in which {@code column} exceeds {@code maxValue}. */
+  void readRowsAbove(
+      Column column, long maxValue, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+    List<Integer> indexes = findIndexes(selected);
+    int columnIndex = layout.columns().indexOf(column);
+    for (HashSegment segment : segments) {
+      addRows(segment.readRowsAbove(columnIndex, maxValue, limit), indexes, output);
+    }
+  }
+
+  private static void addRows(Batch rows, List<Integer> indexes, List<Batch> output) {
+    if (rows.getRowCount() > 0) {
+      output.add(rows.selectColumns(indexes));
+    }
+  }
+
+  private List<Integer> findIndexes(KeyedColumns selected) {
+    IntArrayList indexes = new IntArrayList();
+    selected.columns().forEach(column -> indexes.add(layout.columns().indexOf(column)));
+    indexes.add(layout.columns().size());
+    return indexes;
+  }
+}

@@ -1,0 +1,61 @@
+package io.yardmaster.resultcache.keyed;
+
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** For each source of {@code view}, the arrangements of its partitions in one image. Immutable. */
+public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) {
+  /** With more, the changed keys of a few loads have as many rows as a scan reads. */
+  private static final long MAX_MEAN_ROWS_PER_KEY = 1_000;
+
+  /** Returns the version of each partition of each source. */
+  public List<Long> listVersions() {
+    return arrangements.stream().flatMap(List::stream).map(Arrangement::version).toList();
+  }
+
+  public boolean hasTooFewKeys() {
+    return streamSharedArrangements()
+        .anyMatch(rows -> rows.countStoredRows() > MAX_MEAN_ROWS_PER_KEY * rows.estimateKeyCount());
+  }
+
+  long countSharedRows() {
+    return streamSharedArrangements().mapToLong(Arrangement::countStoredRows).sum();
+  }
+
+  List<Batch> readKeys(int sourceIndex, KeySet keys, RowLimit limit) {
+    KeyedColumns layout = view.sources().get(sourceIndex).layout();
+    List<Batch> batches = new ArrayList<>();
+    arrangements.get(sourceIndex).forEach(rows -> rows.readKeys(keys, layout, limit, batches));
+    batches.removeIf(batch -> batch.getRowCount() == 0);
+    return batches;
+  }
+
+  /**
+   * Returns the inputs without the rows that {@code bound} excludes, and adds the keys of those.
+   */
+  KeyedInputs excludeRows(KeyedView.UpperBound bound, RowLimit limit, List<Vector> changedKeys) {
+    KeyedColumns layout = view.sources().get(bound.sourceIndex()).layout();
+    Column column = layout.columns().get(bound.columnIndex());
+    List<Arrangement> partitions = new ArrayList<>();
+    for (Arrangement rows : arrangements.get(bound.sourceIndex())) {
+      Batch excluded = rows.readRowsAbove(column, bound.maxValue(), layout, limit);
+      changedKeys.add(excluded.getColumn(layout.keyIndex()));
+      partitions.add(rows.addRows(rows.version(), layout, WeightedRows.negateWeights(excluded)));
+    }
+    List<List<Arrangement>> newArrangements = new ArrayList<>(arrangements);
+    newArrangements.set(bound.sourceIndex(), partitions);
+    return new KeyedInputs(view, newArrangements);
+  }
+
+  private Stream<Arrangement> streamSharedArrangements() {
+    return IntStream.range(0, arrangements.size())
+        .filter(index -> view.sources().get(index).role() == KeyedView.Role.SHARED)
+        .mapToObj(arrangements::get)
+        .flatMap(List::stream);
+  }
+}

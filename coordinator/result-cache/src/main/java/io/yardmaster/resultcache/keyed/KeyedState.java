@@ -1,0 +1,178 @@
+package io.yardmaster.resultcache.keyed;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import io.yardmaster.engine.expression.RowFilter;
+import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.operator.MemoryReservation;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.resultcache.delta.Delta;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import io.yardmaster.resultcache.view.ViewState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The states of the <i>outer views</i>, whose input is the plan of a {@link KeyedView}, with the
+ * inputs from which they follow. Its methods throw {@link EngineException} if an expression fails
+ * or a limit is exceeded. Immutable.
+ *
+ * @param outerStates by the fingerprints of their views
+ */
+public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerStates) {
+  /** The rows of this many keys fit the processor's cache. */
+  private static final int KEYS_PER_EVALUATION = 2_048;
+
+  /** Bounds the memory of a change, and is large enough to add few runs to an outer state. */
+  private static final int MAX_BUFFERED_ROW_COUNT = 1 << 16;
+
+  /** Beyond these, the work for a single query is no longer small beside its scan. */
+  private static final int MAX_EXCLUDED_ROW_COUNT = 200_000;
+
+  private static final int MAX_INDEX_ROW_COUNT = 100_000;
+  private static final int MAX_FILTERED_KEY_COUNT = 20_000;
+
+  public long getRetainedBytes() {
+    return outerStates.values().stream().mapToLong(ViewState::getRetainedBytes).sum();
+  }
+
+  public KeyedState withOuterStates(Map<HashCode, ViewState> states) {
+    return new KeyedState(inputs, ImmutableMap.copyOf(states));
+  }
+
+  /**
+   * Returns the state for {@code target}, without the outer views that cannot follow the change.
+   *
+   * @param deltasBySource all those between both inputs, in either direction
+   */
+  public KeyedState applyDeltas(
+      KeyedInputs target, List<List<Delta>> deltasBySource, MemoryPool memory) {
+    List<Vector> changedKeys = new ArrayList<>();
+    for (int index = 0; index < deltasBySource.size(); index++) {
+      KeyedView.Source source = inputs.view().sources().get(index);
+      // An upsert that changes none of the source's columns cancels here.
+      Vector keys =
+          WeightedRows.sumDeltas(deltasBySource.get(index), source.layout().getTypes())
+              .getColumn(source.layout().keyIndex());
+      switch (source.role()) {
+        case SHARED -> changedKeys.add(keys);
+        case DIMENSION -> {
+          // A row that referred to these keys only in the old version has changed itself.
+          RowLimit limit = new RowLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT);
+          target
+              .readKeys(index + 1, KeySet.ofKeys(List.of(keys)), limit)
+              .forEach(rows -> changedKeys.add(rows.getColumn(0)));
+        }
+        case INDEX -> {}
+      }
+    }
+    return changeKeys(target, KeySet.ofKeys(changedKeys), memory);
+  }
+
+  /** Returns the state as if the rows that {@code bounds} exclude had been deleted. */
+  public KeyedState excludeRows(List<KeyedView.UpperBound> bounds, MemoryPool memory) {
+    KeyedInputs target = inputs;
+    List<Vector> changedKeys = new ArrayList<>();
+    RowLimit limit = new RowLimit(MAX_EXCLUDED_ROW_COUNT);
+    for (KeyedView.UpperBound bound : bounds) {
+      target = target.excludeRows(bound, limit, changedKeys);
+    }
+    return changeKeys(target, KeySet.ofKeys(changedKeys), memory);
+  }
+
+  /**
+   * Returns the states of {@code views} over only the keys that pass {@code filter}, whose index is
+   * the last source.
+   */
+  public List<ViewState> buildFilteredStates(
+      KeyedView.KeyFilter filter, List<ViewDefinition> views, MemoryPool memory) {
+    RowFilter predicate =
+        InterruptibleFunctions.COMPILER.compileFilter(
+            filter.predicate(), filter.index().layout().getTypes());
+    List<Batch> indexRows =
+        inputs.readKeys(
+            inputs.arrangements().size() - 1,
+            KeySet.ofKeys(List.of(filter.values())),
+            new RowLimit(MAX_INDEX_ROW_COUNT));
+    KeySet keys =
+        KeySet.ofKeys(Lists.transform(indexRows, rows -> predicate.filter(rows).getColumn(0)));
+    new RowLimit(MAX_FILTERED_KEY_COUNT).addRows(keys.countKeys());
+    OuterViewBuild build = new OuterViewBuild(inputs, views, memory);
+    keys.splitKeys(KEYS_PER_EVALUATION).forEach(build::addKeys);
+    return build.finishStates();
+  }
+
+  /** Returns the columns of {@code planRows} that {@code view} reads. */
+  static List<Batch> selectViewColumns(List<Batch> planRows, ViewDefinition view) {
+    List<Integer> columns =
+        List.copyOf(Lists.transform(view.getInputColumns(), Column::getColumnId));
+    return planRows.stream()
+        .filter(rows -> rows.getRowCount() > 0)
+        .map(rows -> rows.selectColumns(columns))
+        .toList();
+  }
+
+  private KeyedState changeKeys(KeyedInputs target, KeySet keys, MemoryPool memory) {
+    Map<HashCode, ViewState> states = new LinkedHashMap<>(outerStates);
+    List<Batch> changes = new ArrayList<>();
+    long bufferedRowCount = 0;
+    Iterator<KeySet> parts = keys.splitKeys(KEYS_PER_EVALUATION).iterator();
+    MemoryReservation bufferMemory = memory.createReservation();
+    long bufferedBytes = 0;
+    try {
+      while (parts.hasNext() && !states.isEmpty()) {
+        Batch change = computeChange(target, parts.next(), memory);
+        changes.add(change);
+        bufferedRowCount += change.getRowCount();
+        bufferedBytes += change.getRetainedBytes();
+        bufferMemory.resize(bufferedBytes);
+        if (bufferedRowCount > MAX_BUFFERED_ROW_COUNT || !parts.hasNext()) {
+          advanceStates(states, changes, memory);
+          changes.clear();
+          bufferedRowCount = 0;
+          bufferedBytes = 0;
+        }
+      }
+    } finally {
+      bufferMemory.release();
+    }
+    return new KeyedState(target, ImmutableMap.copyOf(states));
+  }
+
+  /**
+   * Returns the weighted rows by which the plan's rows for {@code keys} differ in {@code target}.
+   */
+  private Batch computeChange(KeyedInputs target, KeySet keys, MemoryPool memory) {
+    try (KeyedEvaluator before = new KeyedEvaluator(inputs, memory);
+        KeyedEvaluator after = new KeyedEvaluator(target, memory)) {
+      List<Batch> batches = new ArrayList<>();
+      before.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, -1)));
+      after.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, 1)));
+      List<DataType> types = WeightedRows.appendWeightType(inputs.view().plan().types());
+      return WeightedRows.cancelRemovals(WeightedRows.concatenateBatches(batches, types)).compact();
+    }
+  }
+
+  private static void advanceStates(
+      Map<HashCode, ViewState> states, List<Batch> changes, MemoryPool memory) {
+    List<Batch> removed = changes.stream().map(rows -> WeightedRows.expandRows(rows, -1)).toList();
+    List<Batch> added = changes.stream().map(rows -> WeightedRows.expandRows(rows, 1)).toList();
+    for (HashCode fingerprint : List.copyOf(states.keySet())) {
+      states.computeIfPresent(
+          fingerprint,
+          (_, state) ->
+              state.advance(
+                  selectViewColumns(removed, state.getDefinition()),
+                  selectViewColumns(added, state.getDefinition()),
+                  memory));
+    }
+  }
+}

@@ -1,0 +1,401 @@
+package io.yardmaster.resultcache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.keyed.KeyedInputs;
+import io.yardmaster.resultcache.keyed.KeyedState;
+import io.yardmaster.resultcache.keyed.KeyedView;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outer views of one {@link KeyedView}, and the account that decides whether to build and keep
+ * them. Thread-safe.
+ *
+ * <p>They share one {@link KeyedStateQueue}, so the plan is evaluated once for each change. A build
+ * has a queue of its own until it has served the queries that waited for it.
+ */
+final class KeyedEntry {
+  private static final Logger logger = LoggerFactory.getLogger(KeyedEntry.class);
+
+  /** Also outlasts the 15 minutes by which the next pane is built in advance. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
+
+  private static final int MAX_BUILT_VIEW_COUNT = 64;
+  private static final int MAX_KNOWN_VIEW_COUNT = 512;
+
+  /** What the entry knows of one outer view. */
+  private static final class OuterView {
+    final long firstUseNanos;
+    ViewDefinition definition;
+    long lastUseNanos;
+    boolean isRejected;
+
+    /** False for a pane that has only been built in advance. */
+    boolean isQueried;
+
+    /** Has or builds the state. */
+    @Nullable KeyedStateQueue queue;
+
+    OuterView(ViewDefinition definition, long nowNanos) {
+      this.definition = definition;
+      firstUseNanos = nowNanos;
+      lastUseNanos = nowNanos;
+    }
+  }
+
+  /** What a query does about the outer views that it needs. */
+  sealed interface Access {
+    /** Reads them from these queues, which may still be building. */
+    record Read(Set<KeyedStateQueue> queues) implements Access {}
+
+    /** Scans, because they may be worth building later. */
+    record Scan() implements Access {}
+
+    /** Tries other views, because these are too large. */
+    record Skip() implements Access {}
+  }
+
+  private final KeyedView view;
+  private final KeyedServices services;
+  private final ArrangementStore arrangements;
+  private final KeyedCosts costs;
+  private final KeyedServices.RetainedMemory memory;
+
+  // Guarded by this.
+  private final Map<HashCode, OuterView> outerViews = new LinkedHashMap<>();
+
+  /** The first is the one that takes over the views of the others. */
+  private final List<KeyedStateQueue> queues = new ArrayList<>();
+
+  private final List<DeltaSource.Subscription> subscriptions = new ArrayList<>();
+  private long lastUseNanos;
+  private long requestCount;
+  private boolean isClosed;
+
+  KeyedEntry(KeyedView view, KeyedServices services, ArrangementStore arrangements) {
+    this.view = view;
+    this.services = services;
+    this.arrangements = arrangements;
+    costs = new KeyedCosts(view, services, arrangements);
+    memory = services.new RetainedMemory();
+    lastUseNanos = services.getNanoTime();
+  }
+
+  KeyedView getView() {
+    return view;
+  }
+
+  KeyedCosts getCosts() {
+    return costs;
+  }
+
+  synchronized boolean hasStates() {
+    return !queues.isEmpty() && queues.getFirst().getState() != null;
+  }
+
+  /**
+   * Records a query that needs {@code definitions}, and starts their build if it is due.
+   *
+   * @param minAge how long ago a query must first have needed a view that is built
+   */
+  Access requestViews(List<ViewDefinition> definitions, Duration minAge, MetadataImage image) {
+    List<Runnable> builds = new ArrayList<>();
+    Access access = selectAccess(definitions, minAge, image, builds);
+    builds.forEach(Runnable::run);
+    return access;
+  }
+
+  /** Forgets the state of a view that cannot answer, unless another query already has. */
+  synchronized void replaceView(ViewDefinition definition, Set<KeyedStateQueue> readQueues) {
+    OuterView outer = outerViews.get(definition.getFingerprint());
+    if (outer != null && outer.queue != null && readQueues.contains(outer.queue)) {
+      releaseState(outer);
+      outer.definition = definition;
+    }
+  }
+
+  synchronized void rejectViews(List<ViewDefinition> definitions) {
+    for (ViewDefinition definition : definitions) {
+      OuterView outer = outerViews.get(definition.getFingerprint());
+      if (outer != null) {
+        releaseState(outer);
+        outer.isRejected = true;
+      }
+    }
+  }
+
+  /**
+   * Follows {@code image}, and builds the next panes. Returns false if the entry should be closed.
+   */
+  boolean sweepViews(MetadataImage image) {
+    if (isIdle()
+        || !view.sources().stream()
+            .allMatch(source -> image.partitions().keySet().containsAll(source.partitionIds()))) {
+      return false;
+    }
+    KeyedStateQueue queue = findFirstQueue();
+    if (queue == null) {
+      return true;
+    }
+    arrangements.recordUses(view);
+    KeyedState state = queue.getState();
+    if (state == null) {
+      return true;
+    }
+    if (!costs.account.auditMaintenance()) {
+      dropStates();
+      return true;
+    }
+    if (queue.isIdle()) {
+      var _ = queue.readState(readInputs(image));
+    }
+    compactStates(queue, state);
+    planNextPanes(image).ifPresent(Runnable::run);
+    return true;
+  }
+
+  /** A failure means that an arrangement is lost, so the next miss must build it again. */
+  CompletableFuture<KeyedInputs> readInputs(MetadataImage image) {
+    KeyedStateQueue queue = findFirstQueue();
+    return arrangements
+        .readInputs(view, image)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !arrangements.hasInputs(view)) {
+                dropStatesOf(queue);
+              }
+            });
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    dropStates();
+  }
+
+  private synchronized Access selectAccess(
+      List<ViewDefinition> definitions,
+      Duration minAge,
+      MetadataImage image,
+      List<Runnable> builds) {
+    long nowNanos = services.getNanoTime();
+    lastUseNanos = nowNanos;
+    boolean recurs = requestCount++ > 0;
+    List<OuterView> needed = new ArrayList<>();
+    for (ViewDefinition definition : definitions) {
+      OuterView outer = getOuterView(definition);
+      recurs &=
+          outer.queue != null
+              || (outer.isQueried && nowNanos - outer.firstUseNanos >= minAge.toNanos());
+      outer.isQueried = true;
+      outer.lastUseNanos = nowNanos;
+      needed.add(outer);
+    }
+    if (needed.stream().anyMatch(outer -> outer.isRejected)) {
+      needed.forEach(this::releaseState);
+      return new Access.Skip();
+    }
+    List<OuterView> missing =
+        needed.stream().filter(outer -> outer.queue == null).distinct().toList();
+    if (queues.isEmpty() || !missing.isEmpty()) {
+      arrangements.recordMiss(view);
+      if (!recurs || !canBuild(missing.size()) || !costs.shouldBuild(!queues.isEmpty(), image)) {
+        return new Access.Scan();
+      }
+      builds.add(
+          planBuild(
+              ImmutableList.copyOf(Iterables.concat(missing, findNextPanes(missing))), image));
+    }
+    Set<KeyedStateQueue> readQueues = new LinkedHashSet<>();
+    needed.forEach(outer -> readQueues.add(requireNonNull(outer.queue)));
+    if (!hasStates() && !costs.shouldAwaitBuild(image)) {
+      return new Access.Scan();
+    }
+    return new Access.Read(needed.isEmpty() ? Set.of(queues.getFirst()) : readQueues);
+  }
+
+  private synchronized OuterView getOuterView(ViewDefinition definition) {
+    if (outerViews.size() >= MAX_KNOWN_VIEW_COUNT) {
+      outerViews.values().removeIf(outer -> outer.queue == null && !outer.isRejected);
+    }
+    return outerViews.computeIfAbsent(
+        definition.getFingerprint(), _ -> new OuterView(definition, services.getNanoTime()));
+  }
+
+  private synchronized boolean canBuild(int viewCount) {
+    long builtCount = outerViews.values().stream().filter(outer -> outer.queue != null).count();
+    return !isClosed && builtCount + viewCount <= MAX_BUILT_VIEW_COUNT;
+  }
+
+  private synchronized List<OuterView> findNextPanes(List<OuterView> panes) {
+    return panes.stream()
+        .flatMap(pane -> pane.definition.findNextPane().stream())
+        .map(this::getOuterView)
+        .filter(next -> next.queue == null && !next.isRejected && !panes.contains(next))
+        .toList();
+  }
+
+  /** A pane that is dropped stays known, and so is not built in advance a second time. */
+  private synchronized Optional<Runnable> planNextPanes(MetadataImage image) {
+    int knownCount = outerViews.size();
+    List<OuterView> panes =
+        findNextPanes(
+            outerViews.values().stream()
+                .filter(outer -> outer.isQueried && outer.queue != null)
+                .toList());
+    return outerViews.size() > knownCount && hasStates() && canBuild(panes.size())
+        ? Optional.of(planBuild(panes, image))
+        : Optional.empty();
+  }
+
+  /**
+   * Claims {@code views}, and returns the start of their build, which must run without the lock.
+   */
+  private synchronized Runnable planBuild(List<OuterView> views, MetadataImage image) {
+    boolean isFirstBuild = queues.isEmpty();
+    if (isFirstBuild) {
+      costs.account.beginBuild();
+      for (KeyedView.Source source : view.sources()) {
+        for (long partitionId : source.partitionIds()) {
+          subscriptions.add(
+              services.entries.deltas().subscribe(partitionId, source.layout().columns()));
+        }
+      }
+    }
+    KeyedStateQueue queue = new KeyedStateQueue(services, costs.account, this::handleStateChange);
+    queues.add(queue);
+    views.forEach(outer -> outer.queue = queue);
+    List<ViewDefinition> definitions = views.stream().map(outer -> outer.definition).toList();
+    KeyedBuild build = new KeyedBuild(view, definitions, services, arrangements);
+    return () -> {
+      var _ =
+          build
+              .computeState(image)
+              .whenComplete(
+                  (state, failure) -> {
+                    costs.recordBuild(isFirstBuild, build.getSpentNanos(), failure);
+                    if (failure != null) {
+                      logger.debug("Cannot build a keyed view", failure);
+                      if (KeyedBuild.isOversized(failure)) {
+                        rejectViews(definitions);
+                      }
+                    }
+                    queue.finishBuild(state);
+                    mergeQueue(queue);
+                  });
+    };
+  }
+
+  private void mergeQueue(KeyedStateQueue built) {
+    KeyedStateQueue first = findFirstQueue();
+    if (first != null && !first.equals(built) && built.getState() != null) {
+      var _ =
+          first
+              .takeOverViews(built, fingerprint -> isInQueue(fingerprint, built))
+              .whenComplete((_, failure) -> removeQueue(built, failure == null ? first : null));
+    }
+  }
+
+  private synchronized boolean isInQueue(HashCode fingerprint, KeyedStateQueue queue) {
+    OuterView outer = outerViews.get(fingerprint);
+    return outer != null && queue.equals(outer.queue);
+  }
+
+  private synchronized void removeQueue(
+      KeyedStateQueue queue, @Nullable KeyedStateQueue successor) {
+    if (successor == null || queues.contains(successor)) {
+      queues.remove(queue);
+      outerViews.values().stream()
+          .filter(outer -> queue.equals(outer.queue))
+          .forEach(outer -> outer.queue = successor);
+    }
+    if (queues.isEmpty()) {
+      dropStates();
+    }
+  }
+
+  private synchronized void handleStateChange() {
+    long byteCount = 0;
+    for (KeyedStateQueue queue : List.copyOf(queues)) {
+      KeyedState state = queue.getState();
+      if (queue.hasFailed()) {
+        removeQueue(queue, null);
+      } else if (state != null) {
+        byteCount += state.getRetainedBytes();
+      }
+    }
+    if (!memory.tryResize(byteCount)) {
+      dropStates();
+    }
+  }
+
+  private synchronized void releaseState(OuterView outer) {
+    KeyedStateQueue queue = outer.queue;
+    outer.queue = null;
+    if (queue != null) {
+      queue.updateOuterStates(states -> states.remove(outer.definition.getFingerprint()));
+    }
+  }
+
+  /** Also forgets the idle outer views. A rejection lasts for as long as queries meet it. */
+  private synchronized boolean isIdle() {
+    long minUseNanos = services.getNanoTime() - MAX_IDLE_TIME.toNanos();
+    for (OuterView outer : List.copyOf(outerViews.values())) {
+      if (outer.lastUseNanos - minUseNanos < 0) {
+        releaseState(outer);
+        outerViews.remove(outer.definition.getFingerprint());
+      }
+    }
+    return lastUseNanos - minUseNanos < 0;
+  }
+
+  private void compactStates(KeyedStateQueue queue, KeyedState state) {
+    state
+        .outerStates()
+        .forEach(
+            (fingerprint, outerState) ->
+                services
+                    .compactState(outerState)
+                    .ifPresent(
+                        rewrite ->
+                            queue.updateOuterStates(
+                                states ->
+                                    states.computeIfPresent(
+                                        fingerprint, (_, newest) -> rewrite.apply(newest)))));
+  }
+
+  private synchronized @Nullable KeyedStateQueue findFirstQueue() {
+    return queues.isEmpty() ? null : queues.getFirst();
+  }
+
+  private synchronized void dropStatesOf(@Nullable KeyedStateQueue queue) {
+    if (queue != null && queue.getState() != null && queues.contains(queue)) {
+      dropStates();
+    }
+  }
+
+  private synchronized void dropStates() {
+    costs.account.settleStates();
+    queues.clear();
+    outerViews.values().forEach(outer -> outer.queue = null);
+    subscriptions.forEach(DeltaSource.Subscription::close);
+    subscriptions.clear();
+    memory.release();
+  }
+}

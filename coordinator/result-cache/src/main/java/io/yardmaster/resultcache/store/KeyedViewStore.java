@@ -1,0 +1,89 @@
+package io.yardmaster.resultcache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.yardmaster.admission.RequestControl;
+import io.yardmaster.common.Setting;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.keyed.KeyedView;
+import java.util.Collection;
+
+/** The entries of all keyed views, and the arrangements that they share. Thread-safe. */
+public final class KeyedViewStore {
+  public static final Setting<Integer> MIN_ROW_COUNT =
+      Setting.ofInt(
+          "query_result_cache_min_keyed_rows",
+          50_000,
+          0,
+          "Joins and latest rows by key are maintained only for tables with at least this many rows.");
+
+  /** A view whose plan never recurs costs one small entry. */
+  private static final int MAX_ENTRY_COUNT = 500;
+
+  private final KeyedServices services;
+  private final ArrangementStore arrangements;
+  private final Cache<KeyedView, KeyedEntry> entries;
+  private final int minRowCount;
+
+  KeyedViewStore(KeyedServices services) {
+    this.services = services;
+    arrangements = new ArrangementStore(services);
+    minRowCount = services.environment.settings().get(MIN_ROW_COUNT);
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_ENTRY_COUNT)
+            .<KeyedView, KeyedEntry>removalListener((_, entry, _) -> requireNonNull(entry).close())
+            .build();
+  }
+
+  public int getMinRowCount() {
+    return minRowCount;
+  }
+
+  /** Returns false if the rows of {@code view} could not be kept even in an empty cache. */
+  public boolean mayFitMemory(KeyedView view, MetadataImage image) {
+    return KeyedCosts.estimateMinBytes(view, image) <= services.getMaxBytes();
+  }
+
+  /** Opens a reader for the query of {@code control}, at the versions of {@code image}. */
+  public KeyedReader openReader(MetadataImage image, RequestControl control) {
+    return new KeyedReader(services, this::getEntry, image, control);
+  }
+
+  void sweepEntries(MetadataImage image) {
+    SetMultimap<Long, KeyedEntry> readersByPartitionId = LinkedHashMultimap.create();
+    for (KeyedEntry entry : entries.asMap().values()) {
+      if (!entry.sweepViews(image)) {
+        entries.asMap().remove(entry.getView(), entry);
+      } else if (entry.hasStates()) {
+        for (KeyedView.Source source : entry.getView().sources()) {
+          source.partitionIds().forEach(id -> readersByPartitionId.put(id, entry));
+        }
+      }
+    }
+    readersByPartitionId.asMap().forEach(this::chargeReads);
+    arrangements.sweepEntries(image);
+  }
+
+  void removeAllEntries() {
+    entries.invalidateAll();
+    arrangements.removeAllEntries();
+  }
+
+  /**
+   * If the partition has entries of its own, {@link MaintenanceAuditor} has already charged them.
+   */
+  private void chargeReads(long partitionId, Collection<KeyedEntry> readers) {
+    long shareNanos = services.entries.deltas().takeReadNanos(partitionId) / readers.size();
+    readers.forEach(entry -> entry.getCosts().account.recordMaintenance(shareNanos));
+  }
+
+  private KeyedEntry getEntry(KeyedView view) {
+    return entries.get(view, _ -> new KeyedEntry(view, services, arrangements));
+  }
+}
