@@ -1,5 +1,7 @@
 package io.yardmaster.cluster;
 
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.cluster.proto.ScannedRows;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.topology.NodeProber;
@@ -134,6 +136,10 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
                     && MinimumFeatureLevel.isReached(metadata.getImage()));
     prober.reportReachability(request);
     request.setAlert(describeAlerts());
+    List<ScannedRows> scans = topology.getScanStatistics().pollScannedRows();
+    if (metadata.getImage().supports(Feature.PARTITION_HEAT)) {
+      request.addAllScans(scans);
+    }
     long epoch = metadata.getImage().epoch();
     digester.pollDigest().ifPresent(request::setDigest);
     channel

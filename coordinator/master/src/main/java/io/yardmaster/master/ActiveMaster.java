@@ -1,5 +1,8 @@
 package io.yardmaster.master;
 
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.master.balance.HeatBalancer;
+import io.yardmaster.master.heat.HeatMonitor;
 import com.google.common.collect.Iterables;
 import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminReply;
@@ -51,7 +54,9 @@ final class ActiveMaster implements MemberService {
   private final NodeMonitor nodes;
   private final CoordinatorMonitor coordinators;
   private final CompactionMonitor compaction;
+  private final HeatMonitor heatMonitor;
   private final RepairScheduler repairs;
+  private final HeatBalancer heatBalancer;
   private final ReportReconciler reports;
   private final TransactionManager transactions;
   private final RequestedHolds requestedHolds;
@@ -62,14 +67,16 @@ final class ActiveMaster implements MemberService {
     nodes = new NodeMonitor(masterContext);
     coordinators = new CoordinatorMonitor(masterContext, nodes);
     compaction = new CompactionMonitor(masterContext, nodes);
-    ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes);
+    heatMonitor = new HeatMonitor(masterContext, compaction);
+    ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes, heatMonitor);
     NodeCommands nodeCommands = new NodeCommands(masterContext);
     repairs = new RepairScheduler(masterContext, nodes, placer, nodeCommands);
+    heatBalancer = new HeatBalancer(masterContext, placer, repairs);
     reports = new ReportReconciler(masterContext, repairs, nodeCommands);
     transactions =
         new TransactionManager(
             masterContext,
-            new Publisher(masterContext, nodes, repairs, nodeCommands, compaction),
+            new Publisher(masterContext, nodes, repairs, nodeCommands, compaction, heatMonitor),
             new TransactionMonitor(masterContext, nodes, repairs, nodeCommands),
             new CommitAdmission(
                 masterContext, repairs, new ExpiredPartitionCheck(masterContext, coordinators)),
@@ -90,7 +97,8 @@ final class ActiveMaster implements MemberService {
     commands.start();
     coordinators.start();
     compaction.start();
-    new PlacementScanner(masterContext, nodes, placer, repairs, compaction).start();
+    heatMonitor.start(heatBalancer::startRound);
+    new PlacementScanner(masterContext, nodes, placer, repairs, heatMonitor).start();
     new CatalogMaintenance(masterContext, commands, coordinators).start();
     new ReleasedLabelPurger(masterContext).start();
     new RetiredReplicaScanner(masterContext, nodes, placer, nodeCommands).start();
@@ -144,15 +152,19 @@ final class ActiveMaster implements MemberService {
 
   @Override
   public void recordHeartbeat(CoordinatorStatus status, CompletableFuture<ClusterStatus> reply) {
-    coordinators.recordHeartbeat(status);
-    reply.complete(
+    coordinators.recordHeartbeat(status.toBuilder().clearScans().build());
+    heatMonitor.recordScans(status.getScansList());
+    ClusterStatus.Builder cluster =
         ClusterStatus.newBuilder()
             .addAllCoordinators(coordinators.listStatuses())
             .addAllNodes(nodes.listStatuses())
             .setRepair(
                 repairs.getStatus().toBuilder()
-                    .addAllAlerts(Iterables.limit(masterContext.getAlerts(), MAX_LISTED_ALERTS)))
-            .build());
+                    .addAllAlerts(Iterables.limit(masterContext.getAlerts(), MAX_LISTED_ALERTS)));
+    if (masterContext.getImage().supports(Feature.PARTITION_HEAT)) {
+      cluster.setHeat(heatBalancer.getStatus()).addAllLastMoves(repairs.listLastMoves());
+    }
+    reply.complete(cluster.build());
   }
 
   void exchangeThrottleStatus(ThrottleRequest request, CompletableFuture<ThrottleStatus> reply) {

@@ -139,6 +139,10 @@ public enum Feature {
 
   /** Tables have {@link Companions}, such as indexes, which commits maintain. */
   COMPANIONS(4),
+
+  /** Heartbeats carry the scanned rows of partitions, and their replies the heat. */
+  PARTITION_HEAT(4),
+
   /** The record {@code PurgeLabels}. */
   LABEL_PURGE(4);
 

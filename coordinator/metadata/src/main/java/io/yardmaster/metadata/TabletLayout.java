@@ -1,5 +1,7 @@
 package io.yardmaster.metadata;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import com.google.common.primitives.Longs;
 import io.yardmaster.metadata.proto.ReplicaState;
 import java.util.Arrays;
@@ -164,6 +166,11 @@ public final class TabletLayout {
 
   public boolean hasReplicaOn(long nodeId) {
     return Longs.contains(nodeIds, nodeId);
+  }
+
+  /** Returns a new set of the nodes that have a replica. */
+  public LongSet listNodeIds() {
+    return LongOpenHashSet.toSet(IntStream.range(0, getSlotCount()).mapToLong(this::getNodeId));
   }
 
   public Tablet getTablet(int bucket) {

@@ -30,6 +30,7 @@ public final class ClusterTopology implements Topology {
 
   private final Supplier<MetadataImage> imageSupplier;
   private final EventLoop clock;
+  private final ScanStatistics scanStatistics;
 
   /** Copied on write, which is once for each added or dropped node. */
   private final AtomicReference<Long2ObjectMap<NodeState>> statesByNodeId =
@@ -42,6 +43,7 @@ public final class ClusterTopology implements Topology {
   public ClusterTopology(Supplier<MetadataImage> imageSupplier, EventLoop clock) {
     this.imageSupplier = imageSupplier;
     this.clock = clock;
+    scanStatistics = new ScanStatistics(clock);
   }
 
   @Override
@@ -77,6 +79,11 @@ public final class ClusterTopology implements Topology {
   }
 
   @Override
+  public ScanStatistics getScanStatistics() {
+    return scanStatistics;
+  }
+
+  @Override
   public List<String> getUnreachableAddresses() {
     return unreachableAddresses;
   }
@@ -109,6 +116,7 @@ public final class ClusterTopology implements Topology {
 
   void removeDroppedNodes() {
     Set<Long> nodeIds = imageSupplier.get().nodes().keySet();
+    scanStatistics.retainNodes(nodeIds);
     statesByNodeId.updateAndGet(
         states -> {
           if (nodeIds.containsAll(states.keySet())) {

@@ -23,6 +23,9 @@ public interface Topology {
   /** Returns the moving average of the round trips of probes to the node, or 0 before the first. */
   long getLatencyNanos(long nodeId);
 
+  /** Returns the load of the nodes, as the scans of this coordinator have found it. */
+  ScanStatistics getScanStatistics();
+
   /** Returns the addresses of the nodes that answer the master, but not this coordinator. */
   List<String> getUnreachableAddresses();
 

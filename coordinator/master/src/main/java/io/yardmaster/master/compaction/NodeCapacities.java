@@ -16,14 +16,6 @@ public record NodeCapacities(double typicalCapacity, Map<Long, Double> capacitie
     return Double.isFinite(typicalCapacity) || !capacitiesBySlowNodeId.isEmpty();
   }
 
-  /**
-   * Returns the share of its capacity by which a node's measured write load varies through chance.
-   * That is two standard deviations for groups of eight tablets and a 30 s average.
-   */
-  public double getNoiseMargin() {
-    return Math.min(0.7 / Math.sqrt(typicalCapacity), 0.25);
-  }
-
   public double getCapacity(long nodeId) {
     return capacitiesBySlowNodeId.getOrDefault(nodeId, typicalCapacity);
   }

@@ -7,17 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /** Candidate nodes in ascending order of load, from which the replicas of tablets are chosen. */
 final class NodeRanking {
   /** The random {@code tieBreaker} keeps equally loaded nodes from always sharing their tablets. */
-  private record Candidate(StorageNode node, long load, int tieBreaker) {}
+  private record Candidate(StorageNode node, double load, int tieBreaker) {}
 
   private final TreeSet<Candidate> candidates =
       new TreeSet<>(
-          Comparator.comparingLong(Candidate::load)
+          Comparator.comparingDouble(Candidate::load)
               .thenComparingInt(Candidate::tieBreaker)
               .thenComparingLong(candidate -> candidate.node().getId()));
   private final RandomGenerator random;
@@ -29,14 +29,14 @@ final class NodeRanking {
   private final Map<Integer, Integer> unavoidablePenalties = new HashMap<>();
 
   NodeRanking(
-      List<StorageNode> nodes, ToLongFunction<StorageNode> getLoad, RandomGenerator random) {
+      List<StorageNode> nodes, ToDoubleFunction<StorageNode> getLoad, RandomGenerator random) {
     this.random = random;
     nodes.forEach(
-        node -> candidates.add(new Candidate(node, getLoad.applyAsLong(node), random.nextInt())));
+        node -> candidates.add(new Candidate(node, getLoad.applyAsDouble(node), random.nextInt())));
   }
 
   /** Chooses the least loaded of the nodes that share least with {@code chosen}, and charges it. */
-  Optional<StorageNode> chooseNode(List<StorageNode> chosen, long addedLoad) {
+  Optional<StorageNode> chooseNode(List<StorageNode> chosen, double addedLoad) {
     int acceptablePenalty = unavoidablePenalties.getOrDefault(chosen.size(), 0);
     Candidate best = null;
     int bestPenalty = Integer.MAX_VALUE;

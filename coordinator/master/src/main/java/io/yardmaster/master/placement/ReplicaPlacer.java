@@ -1,5 +1,6 @@
 package io.yardmaster.master.placement;
 
+import io.yardmaster.master.heat.HeatMonitor;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
@@ -36,10 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any.
- *
- * <p>A load costs two calls and two fsyncs on every node of its partitions, so neighboring buckets
- * share their nodes. Neighboring partitions do not, because they are busy at the same time and each
- * node's compaction is finite. journal/placement.md has the measurements.
  */
 public final class ReplicaPlacer {
   /** Longer than a placement takes to reach the image. */
@@ -60,6 +57,7 @@ public final class ReplicaPlacer {
   private final MasterContext masterContext;
   private final DiskHeadroom headroom;
   private final NodeMonitor nodes;
+  private final HeatMonitor heatMonitor;
   private final RandomGenerator random;
   private final int highWatermarkPercent;
 
@@ -68,9 +66,10 @@ public final class ReplicaPlacer {
 
   private long lastChangeNanos;
 
-  public ReplicaPlacer(MasterContext masterContext, NodeMonitor nodes) {
+  public ReplicaPlacer(MasterContext masterContext, NodeMonitor nodes, HeatMonitor heatMonitor) {
     this.masterContext = masterContext;
     this.nodes = nodes;
+    this.heatMonitor = heatMonitor;
     headroom = new DiskHeadroom(masterContext, nodes);
     random = new SplittableRandom(masterContext.getEnvironment().random().nextLong());
     highWatermarkPercent = masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
@@ -119,72 +118,9 @@ public final class ReplicaPlacer {
           "Cannot place replication_num=%d replicas of table '%s' on %d live backends"
               .formatted(replicationFactor, table.name(), candidates.size()));
     }
-    NodeRanking ranking =
-        new NodeRanking(candidates, node -> getReplicaCount(node.getId()), random);
-    LongSet reusableNodeIds = new LongOpenHashSet(Lists.transform(candidates, StorageNode::getId));
-    // Reuse would take a node to its limit while others have room.
-    int maxReusedReplicaCount = masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE) / 2;
-    reusableNodeIds.removeIf((long nodeId) -> getReplicaCount(nodeId) > maxReusedReplicaCount);
-    int period = masterContext.getSetting(MasterSettings.PLACEMENT_PERIOD);
-    List<PartitionIndex.Entry> existing = table.partitions().getEntries();
-    List<Placement> placements =
-        existing.stream()
-            .skip(Math.max(0, existing.size() - period))
-            .map(entry -> toPlacement(masterContext.getImage().getPartition(entry.id()).layout()))
-            .collect(Collectors.toCollection(ArrayList::new));
-    for (int bucketCount : bucketCounts) {
-      Placement earlier =
-          placements.size() < period
-              ? Placement.getDefaultInstance()
-              : placements.get(placements.size() - period);
-      placements.add(
-          earlier.getNodeIdsCount() == bucketCount * replicationFactor
-                  && reusableNodeIds.containsAll(earlier.getNodeIdsList())
-              ? earlier
-              : placePartition(
-                  ranking,
-                  bucketCount,
-                  replicationFactor,
-                  Math.ceilDiv(bucketCounts.length, period)));
-    }
-    return placements.subList(placements.size() - bucketCounts.length, placements.size());
-  }
-
-  /** Chooses the nodes that {@code partitionCount} partitions will use. */
-  private Placement placePartition(
-      NodeRanking ranking, int bucketCount, int replicationFactor, int partitionCount) {
-    int maxGroupSize = masterContext.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
-    // In a single full group, one node's compaction would limit the partition's versions. Halving
-    // it adds few calls.
-    int groupSize = bucketCount > maxGroupSize ? maxGroupSize : Math.ceilDiv(maxGroupSize, 2);
-    Placement.Builder placement = Placement.newBuilder().setReplicationFactor(replicationFactor);
-    List<StorageNode> chosen = new ArrayList<>();
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      if (bucket % groupSize == 0) {
-        chosen.clear();
-      }
-      while (chosen.size() < replicationFactor) {
-        chosen.add(
-            ranking
-                .chooseNode(
-                    chosen, (long) Math.min(groupSize, bucketCount - bucket) * partitionCount)
-                .orElseThrow());
-      }
-      chosen.forEach(node -> placement.addNodeIds(node.getId()));
-    }
-    return placement.build();
-  }
-
-  /** Lists too few nodes, and so is not reused, if a tablet lacks voting replicas. */
-  private static Placement toPlacement(TabletLayout layout) {
-    return Placement.newBuilder()
-        .setReplicationFactor(layout.getReplicationFactor())
-        .addAllNodeIds(
-            layout.getTablets().stream()
-                .flatMap(tablet -> tablet.getVoters().stream().limit(layout.getReplicationFactor()))
-                .map(Replica::nodeId)
-                .toList())
-        .build();
+    return new PartitionPlacer(
+            masterContext, heatMonitor.getHeatMap(), candidates, this::getReplicaCount, random)
+        .placePartitions(table, bucketCounts);
   }
 
   /**
@@ -348,6 +284,14 @@ public final class ReplicaPlacer {
    */
   public List<StorageNode> listMoveDestinations() {
     return filterByUsageLimit(listCandidates(true));
+  }
+
+  /** Lists the nodes that may get a replica for any reason. */
+  public List<StorageNode> listUnsaturatedDestinations() {
+    LongSet saturatedNodeIds = listSaturatedNodeIds();
+    return listMoveDestinations().stream()
+        .filter(node -> !saturatedNodeIds.contains(node.getId()))
+        .toList();
   }
 
   /** Returns, by id of each node that may get replicas, the lowest usage limit that it meets. */

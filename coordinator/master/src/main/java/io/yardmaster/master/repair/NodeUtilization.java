@@ -12,7 +12,7 @@ import java.util.function.LongToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
- * One kind of load on each node, and what its imbalance costs. The cost is zero within a tolerated
+ * One measure of the stored data on each node, and what its imbalance costs. The cost is zero within a tolerated
  * range and grows quadratically outside it.
  */
 final class NodeUtilization {
@@ -22,47 +22,24 @@ final class NodeUtilization {
   /** Differences that are small against this many rows per node are not worth a clone. */
   private static final double MIN_SIGNIFICANT_ROW_COUNT = 10_000_000;
 
-  private static final double WRITE_TOLERANCE = 0.04;
-
-  /**
-   * A node that uses less of its compaction capacity keeps its partitions, however idle the others
-   * are.
-   */
-  private static final double REBALANCE_UTILIZATION_THRESHOLD = 0.8;
-
-  /** A smaller share of a node's capacity is not worth a clone. */
-  private static final double MIN_UTILIZATION_DECREASE = 0.015;
-
-  /** Uneven writes delay loads, so they outweigh uneven storage. */
-  private static final double WRITE_WEIGHT = 100;
-
   private final ToDoubleFunction<Partition> getReplicaLoad;
-  private final LongToDoubleFunction getCapacity;
-
-  /** Loads divided by capacities. */
   private final Long2DoubleOpenHashMap levelsByNodeId = new Long2DoubleOpenHashMap();
-
-  /** The nodes that began the round above {@link #maxLevel}, but by no more than noise explains. */
-  private final LongSet exemptNodeIds = new LongOpenHashSet();
 
   private final double meanLevel;
   private double minLevel;
   private double maxLevel;
   private double weight;
-  private double minDecrease;
 
   private NodeUtilization(
       MetadataImage image,
       List<StorageNode> nodes,
-      ToDoubleFunction<Partition> getReplicaLoad,
-      LongToDoubleFunction getCapacity) {
+      ToDoubleFunction<Partition> getReplicaLoad) {
     this.getReplicaLoad = getReplicaLoad;
-    this.getCapacity = getCapacity;
     for (Partition partition : image.partitions().values()) {
       double replicaLoad = getReplicaLoad.applyAsDouble(partition);
       for (int slot = 0; replicaLoad > 0 && slot < partition.layout().getSlotCount(); slot++) {
         long nodeId = partition.layout().getNodeId(slot);
-        levelsByNodeId.addTo(nodeId, replicaLoad / getCapacity.applyAsDouble(nodeId));
+        levelsByNodeId.addTo(nodeId, replicaLoad);
       }
     }
     meanLevel =
@@ -70,7 +47,7 @@ final class NodeUtilization {
   }
 
   static NodeUtilization ofReplicaCounts(MetadataImage image, List<StorageNode> nodes) {
-    return new NodeUtilization(image, nodes, _ -> 1, _ -> 1)
+    return new NodeUtilization(image, nodes, _ -> 1)
         .tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
   }
 
@@ -79,28 +56,8 @@ final class NodeUtilization {
     return new NodeUtilization(
             image,
             nodes,
-            partition -> (double) partition.rowCount() / partition.layout().getBucketCount(),
-            _ -> 1)
+            partition -> (double) partition.rowCount() / partition.layout().getBucketCount())
         .tolerateAroundMean(ROW_COUNT_TOLERANCE, MIN_SIGNIFICANT_ROW_COUNT);
-  }
-
-  /** Until a node has been saturated, the capacities are unknown and no write load counts. */
-  static NodeUtilization ofWrites(
-      MetadataImage image, List<StorageNode> nodes, WriteRates rates, NodeCapacities capacities) {
-    NodeUtilization utilization =
-        new NodeUtilization(image, nodes, rates::getRate, capacities::getCapacity);
-    utilization.maxLevel =
-        Math.max(REBALANCE_UTILIZATION_THRESHOLD, utilization.meanLevel * (1 + WRITE_TOLERANCE));
-    utilization.weight = WRITE_WEIGHT;
-    utilization.minDecrease = MIN_UTILIZATION_DECREASE;
-    utilization.levelsByNodeId.forEach(
-        (long nodeId, double level) -> {
-          if (level > utilization.maxLevel
-              && level <= utilization.maxLevel + capacities.getNoiseMargin()) {
-            utilization.exemptNodeIds.add(nodeId);
-          }
-        });
-    return utilization;
   }
 
   /** Returns how the cost changes if {@code destination} replaces {@code source} in the group. */
@@ -111,25 +68,12 @@ final class NodeUtilization {
   }
 
   private double getCostChange(StorageNode node, Partition partition, int replicaCount) {
-    double levelChange = getLevelChange(node, partition, replicaCount);
-    if (levelChange < 0 && (-levelChange < minDecrease || exemptNodeIds.contains(node.getId()))) {
-      return 0;
-    }
-    double level = getLevel(node);
-    return getCost(level + levelChange) - getCost(level);
-  }
-
-  double getLevel(StorageNode node) {
-    return levelsByNodeId.get(node.getId());
-  }
-
-  /** Returns the fraction of a node's highest tolerated load that the replicas take. */
-  double getShare(StorageNode node, Partition partition, int replicaCount) {
-    return getLevelChange(node, partition, replicaCount) / maxLevel;
+    double level = levelsByNodeId.get(node.getId());
+    return getCost(level + getLevelChange(partition, replicaCount)) - getCost(level);
   }
 
   void addReplicas(StorageNode node, Partition partition, int replicaCount) {
-    levelsByNodeId.addTo(node.getId(), getLevelChange(node, partition, replicaCount));
+    levelsByNodeId.addTo(node.getId(), getLevelChange(partition, replicaCount));
   }
 
   private NodeUtilization tolerateAroundMean(double tolerance, double minScale) {
@@ -140,10 +84,9 @@ final class NodeUtilization {
     return this;
   }
 
-  private double getLevelChange(StorageNode node, Partition partition, int replicaCount) {
+  private double getLevelChange(Partition partition, int replicaCount) {
     return getReplicaLoad.applyAsDouble(partition)
-        * replicaCount
-        / getCapacity.applyAsDouble(node.getId());
+        * replicaCount;
   }
 
   private double getCost(double level) {

@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
@@ -38,24 +39,26 @@ public final class PlacementScanner {
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final RepairScheduler repairs;
-  private final CompactionMonitor compaction;
+  private final HeatMonitor heatMonitor;
 
   // Used by one scan at a time.
-  private final WriteRates rates;
   private final CopyBudget copyBudget = new CopyBudget();
+
+  private MetadataImage previousImage;
+  private long previousWrittenRowCount;
 
   public PlacementScanner(
       MasterContext masterContext,
       NodeMonitor nodes,
       ReplicaPlacer placer,
       RepairScheduler repairs,
-      CompactionMonitor compaction) {
+      HeatMonitor heatMonitor) {
     this.masterContext = masterContext;
     this.nodes = nodes;
     this.placer = placer;
     this.repairs = repairs;
-    this.compaction = compaction;
-    rates = new WriteRates(masterContext.getImage(), masterContext.nanoTime());
+    this.heatMonitor = heatMonitor;
+    previousImage = masterContext.getImage();
   }
 
   public void start() {
@@ -78,14 +81,15 @@ public final class PlacementScanner {
                     placer.listSaturatedNodeIds(),
                     placer.listExhaustedNodeIds(),
                     placer.getUsageLimitPercents(),
-                    compaction.getCapacities(),
+                    heatMonitor.getHeatMap(),
                     masterContext.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
-            .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(rates.getImage(), image));
+            .filter(_ -> repairs.acceptsStorageMoves() && !isGrowingQuickly(previousImage, image));
+    long writtenRowCount = heatMonitor.getHeatMap().writtenRowCount();
+    copyBudget.addWrittenRows(writtenRowCount - previousWrittenRowCount);
+    previousWrittenRowCount = writtenRowCount;
+    previousImage = image;
     masterContext.computeInBackground(
-        () -> {
-          copyBudget.addWrittenRows(rates.advanceTo(image, startNanos));
-          return scanImage(image, liveNodeIds, drainingNodeIds, rebalancerView);
-        },
+        () -> scanImage(image, liveNodeIds, drainingNodeIds, rebalancerView, startNanos),
         scan -> {
           placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
           dropDecommissionedNodes(scan.replicaCounts());
@@ -121,7 +125,8 @@ public final class PlacementScanner {
       MetadataImage image,
       LongSet liveNodeIds,
       LongSet drainingNodeIds,
-      Optional<Rebalancer.ClusterView> rebalancerView) {
+      Optional<Rebalancer.ClusterView> rebalancerView,
+      long seed) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
     int underReplicatedCount = 0;
     NodeStates nodeStates = new NodeStates(liveNodeIds, drainingNodeIds);
@@ -138,7 +143,7 @@ public final class PlacementScanner {
         underReplicatedCount,
         ReplicaPlacer.countReplicas(image),
         rebalancerView
-            .map(view -> Rebalancer.planMoves(view, rates, copyBudget))
+            .map(view -> Rebalancer.planMoves(view, copyBudget, seed))
             .orElse(List.of()));
   }
 

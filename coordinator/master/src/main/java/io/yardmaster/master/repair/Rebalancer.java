@@ -1,5 +1,8 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.cluster.proto.MoveReason;
+import io.yardmaster.master.heat.NodeLoads;
+import io.yardmaster.master.heat.HeatMap;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -25,10 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans one round of moves. Each move lowers one cost that sums, in descending order of weight,
- * shared hosts and racks, full disks, uneven write load and uneven storage. So no move undoes
- * another, and the rounds end. A move that evens out only writes or rows is optional, and must fit
- * the {@link CopyBudget}. Safe off the event loop.
+ * Plans one round of moves for the stored data. Each move lowers one cost that sums, in descending
+ * order of weight, shared hosts and racks, full disks and uneven storage. So no move undoes another,
+ * and the rounds end. A move that evens out only rows is optional, and must fit the {@link
+ * CopyBudget}. No move for even storage takes a node past the target of {@link NodeLoads}, so heat
+ * does not move it back. Safe off the event loop.
  */
 final class Rebalancer {
   private static final Logger logger = LoggerFactory.getLogger(Rebalancer.class);
@@ -44,12 +48,6 @@ final class Rebalancer {
 
   /** Above the rounding error of the costs. */
   private static final double MIN_GAIN = 1e-9;
-
-  /** Versions a second. Moving a slower partition for its writes would mostly follow noise. */
-  private static final double MIN_BUSY_RATE = 0.1;
-
-  /** A group is split only if it takes more than this share of the writes that a node may have. */
-  private static final double MIN_SPLIT_SHARE = 0.5;
 
   /**
    * What the master knew when the round began.
@@ -67,20 +65,23 @@ final class Rebalancer {
       LongSet saturatedNodeIds,
       LongSet exhaustedNodeIds,
       Map<Long, Double> usageLimitPercents,
-      NodeCapacities capacities,
+      HeatMap heat,
       int groupSize) {}
 
   /**
    * @param isRequired whether the move improves failure domains, a full disk or replica counts
    */
   private record Candidate(
-      StorageNode source, StorageNode destination, double costChange, boolean isRequired) {}
+      StorageNode source,
+      StorageNode destination,
+      double costChange,
+      boolean isRequired,
+      MoveReason reason) {}
 
   private final ClusterView cluster;
-  private final WriteRates rates;
   private final CopyBudget budget;
   private final RandomGenerator random;
-  private final NodeUtilization writeLoads;
+  private final NodeLoads loads;
   private final NodeUtilization replicaCounts;
   private final NodeUtilization rowCounts;
   private final LongSet liveNodeIds = new LongOpenHashSet();
@@ -90,14 +91,14 @@ final class Rebalancer {
 
   private final List<Move> moves = new ArrayList<>();
 
-  private Rebalancer(ClusterView cluster, WriteRates rates, CopyBudget budget) {
+  private Rebalancer(ClusterView cluster, CopyBudget budget, long seed) {
     this.cluster = cluster;
-    this.rates = rates;
     this.budget = budget;
-    random = new SplittableRandom(rates.getNanoTime());
+    random = new SplittableRandom(seed);
     MetadataImage image = cluster.image();
     List<StorageNode> destinations = cluster.destinations();
-    writeLoads = NodeUtilization.ofWrites(image, destinations, rates, cluster.capacities());
+    loads = new NodeLoads(image, cluster.heat(), cluster.liveNodes());
+    loads.addForecasts(image, cluster.heat());
     replicaCounts = NodeUtilization.ofReplicaCounts(image, destinations);
     rowCounts = NodeUtilization.ofRowCounts(image, destinations);
     cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
@@ -105,10 +106,10 @@ final class Rebalancer {
     destinations.forEach(node -> fullNodeIds.remove(node.getId()));
   }
 
-  static List<Move> planMoves(ClusterView cluster, WriteRates rates, CopyBudget budget) {
+  static List<Move> planMoves(ClusterView cluster, CopyBudget budget, long seed) {
     return cluster.destinations().isEmpty()
         ? List.of()
-        : new Rebalancer(cluster, rates, budget).planRound();
+        : new Rebalancer(cluster, budget, seed).planRound();
   }
 
   private List<Move> planRound() {
@@ -120,7 +121,7 @@ final class Rebalancer {
         if (!group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))) {
           continue;
         }
-        if (!tryMove(group) && !(isSplittable(group) && tryMove(group.getFirstHalf()))) {
+        if (!tryMove(group)) {
           groupsWithoutDestination.add(group);
         }
       }
@@ -133,43 +134,22 @@ final class Rebalancer {
         .forEach(this::relieveFullHolder);
     budget.finishRound();
     if (!moves.isEmpty()) {
-      logger.info(
-          "Rebalancing with nodeCapacity={} moves replicaCount={}",
-          Math.rint(cluster.capacities().typicalCapacity()),
-          moves.size());
+      logger.info("Rebalancing moves replicaCount={}", moves.size());
     }
     return moves;
   }
 
-  /** Returns the busy partitions if writes are being balanced, and then a sample of all. */
-  private Collection<Partition> samplePartitions() {
+  private List<Partition> samplePartitions() {
     List<Partition> partitions =
         cluster.image().partitions().values().stream()
             .filter(partition -> partition.created() && !PrecommitRedoLogs.isRedoLog(partition))
             .filter(
                 partition ->
-                    !rates.hasLongRetainedHistory(partition)
+                    !cluster.heat().hasLongRetainedHistory(partition)
                         || fullNodeIds.longStream().anyMatch(partition.layout()::hasReplicaOn))
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(partitions, random);
-    Map<Long, Partition> sample = new LinkedHashMap<>();
-    Stream.concat(
-            partitions.stream()
-                .filter(
-                    partition ->
-                        cluster.capacities().isKnown()
-                            && rates.getRate(partition) >= MIN_BUSY_RATE),
-            partitions.stream().limit(SAMPLED_PARTITION_COUNT))
-        .forEach(partition -> sample.put(partition.id(), partition));
-    return sample.values();
-  }
-
-  private boolean isSplittable(TabletGroup group) {
-    return group.holders().stream()
-        .anyMatch(
-            node ->
-                writeLoads.getShare(node, group.partition(), group.buckets().size())
-                    > MIN_SPLIT_SHARE);
+    return partitions.subList(0, Math.min(partitions.size(), SAMPLED_PARTITION_COUNT));
   }
 
   /** Replaces one holder of {@code group} if that lowers the cost, and returns whether it did. */
@@ -182,13 +162,14 @@ final class Rebalancer {
                     group.holders().stream()
                         .map(source -> evaluateMove(group, source, destination)))
             .filter(candidate -> candidate.costChange() < -MIN_GAIN)
+            .filter(candidate -> !causesOverload(group, candidate))
             .filter(
                 candidate ->
                     fullNodeIds.contains(candidate.source().getId())
                         || !cluster.saturatedNodeIds().contains(candidate.destination().getId()))
             .sorted(
                 Comparator.comparingDouble(Candidate::costChange)
-                    .thenComparingDouble(candidate -> writeLoads.getLevel(candidate.destination())))
+                    .thenComparingDouble(candidate -> loads.getLoad(candidate.destination().getId())))
             .toList();
     Optional<Candidate> best =
         candidates.stream()
@@ -196,7 +177,7 @@ final class Rebalancer {
             .filter(
                 candidate -> candidate.isRequired() || budget.tryConsumeRows(group.getRowCount()))
             .or(() -> candidates.stream().filter(Candidate::isRequired).findFirst());
-    best.ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
+    best.ifPresent(candidate -> addMoves(group, candidate));
     return best.isPresent();
   }
 
@@ -224,7 +205,23 @@ final class Rebalancer {
             Comparator.comparing((Candidate candidate) -> isExhausted(candidate.destination()))
                 .thenComparingDouble(candidate -> getUsageLimitPercent(candidate.destination()))
                 .thenComparingDouble(Candidate::costChange))
-        .ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
+        .ifPresent(candidate -> addMoves(group, candidate));
+  }
+
+  private boolean causesOverload(TabletGroup group, Candidate candidate) {
+    double addedLoad = getLoad(group, candidate.destination());
+    return candidate.reason() == MoveReason.STORAGE_BALANCE
+        && !loads.isNegligible(addedLoad)
+        && loads.getLoad(candidate.destination().getId()) + addedLoad > loads.getTargetLoad();
+  }
+
+  private double getLoad(TabletGroup group, StorageNode node) {
+    HeatMap heat = cluster.heat();
+    Partition partition = group.partition();
+    return group.buckets().size()
+        * (heat.upcomingPartitionIds().contains(partition.id())
+            ? heat.forecastReplicaLoad(partition)
+            : heat.getReplicaLoad(partition, node.getId()));
   }
 
   private boolean isExhausted(StorageNode node) {
@@ -247,32 +244,35 @@ final class Rebalancer {
   }
 
   private Candidate evaluateMove(TabletGroup group, StorageNode source, StorageNode destination) {
-
+    int sharingChange =
+        group.getSharingPenalty(source, destination) - group.getSharingPenalty(source, source);
+    boolean isSourceFull = fullNodeIds.contains(source.getId());
     double requiredCostChange =
-        SHARING_COST
-                * (group.getSharingPenalty(source, destination)
-                    - group.getSharingPenalty(source, source))
-            - (fullNodeIds.contains(source.getId()) ? FULL_DISK_COST : 0)
+        SHARING_COST * sharingChange
+            - (isSourceFull ? FULL_DISK_COST : 0)
             + replicaCounts.getCostChange(group, source, destination);
-    double optionalCostChange =
-        writeLoads.getCostChange(group, source, destination)
-            + rowCounts.getCostChange(group, source, destination);
+    MoveReason storageReason = isSourceFull ? MoveReason.FULL_DISK : MoveReason.STORAGE_BALANCE;
     return new Candidate(
         source,
         destination,
-        requiredCostChange + optionalCostChange,
-        requiredCostChange < -MIN_GAIN);
+        requiredCostChange + rowCounts.getCostChange(group, source, destination),
+        requiredCostChange < -MIN_GAIN,
+        sharingChange < 0 ? MoveReason.FAILURE_DOMAIN : storageReason);
   }
 
-  private void addMoves(TabletGroup group, StorageNode source, StorageNode destination) {
+  private void addMoves(TabletGroup group, Candidate candidate) {
+    StorageNode source = candidate.source();
+    StorageNode destination = candidate.destination();
     fullNodeIds.remove(source.getId());
-    for (NodeUtilization utilization : List.of(writeLoads, replicaCounts, rowCounts)) {
+    loads.addLoad(source.getId(), -getLoad(group, source));
+    loads.addLoad(destination.getId(), getLoad(group, destination));
+    for (NodeUtilization utilization : List.of(replicaCounts, rowCounts)) {
       utilization.addReplicas(source, group.partition(), -group.buckets().size());
       utilization.addReplicas(destination, group.partition(), group.buckets().size());
     }
     for (int bucket : group.buckets()) {
-      moves.add(
-          new Move(new TabletKey(group.partition().id(), bucket), source.getId(), destination));
+      TabletKey tablet = new TabletKey(group.partition().id(), bucket);
+      moves.add(new Move(tablet, source.getId(), destination, candidate.reason()));
     }
   }
 }

@@ -20,4 +20,6 @@ record RepairContext(
     ObservationHolds observationHolds,
     RowsetRestager restager,
     PinRegistry pins,
-    PromotionDelays promotionDelays) {}
+    PromotionDelays promotionDelays,
+    PublishWatcher publishes,
+    MoveLog moveLog) {}

@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import java.util.stream.IntStream;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.RepairStep.Add;
@@ -570,7 +571,15 @@ record RepairPlanner(
         .thenComparing(voter -> !nodes.isAlive(voter.nodeId()))
         .thenComparing(this::isBehind)
         .thenComparingInt(
-            voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes));
+            voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes))
+        // A new master does not know the source of a move. Most moves spread their partition.
+        .thenComparingLong(voter -> countPartitionReplicas(voter.nodeId()));
+  }
+
+  private long countPartitionReplicas(long nodeId) {
+    return IntStream.range(0, partition.layout().getSlotCount())
+        .filter(slot -> partition.layout().getNodeId(slot) == nodeId)
+        .count();
   }
 
   /** A new replica needs the committed versions too: they may be waiting for its vote. */

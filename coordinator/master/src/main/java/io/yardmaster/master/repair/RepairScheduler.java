@@ -2,6 +2,11 @@ package io.yardmaster.master.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import io.yardmaster.cluster.proto.PartitionMove;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import java.util.Collection;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -63,13 +68,17 @@ public final class RepairScheduler {
   // A tablet can be in several queues; only its first turn counts.
   private final Map<Priority, SequencedSet<TabletKey>> queues = new EnumMap<>(Priority.class);
   private final Set<TabletKey> requestedTablets = new HashSet<>();
-  private final Queue<Move> queuedMoves = new ArrayDeque<>();
+
+  /** They relieve loads and queries, so they go before the other moves. */
+  private final Queue<Move> queuedHeatMoves = new ArrayDeque<>();
+
+  private final Queue<Move> queuedStorageMoves = new ArrayDeque<>();
 
   private final Map<TabletKey, TabletRepair> runningRepairs = new HashMap<>();
 
+  private final Map<TabletKey, Move> runningMoves = new HashMap<>();
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
 
-  private int runningMoveCount;
   private int underReplicatedCount;
   private int degradedTabletCount;
 
@@ -94,7 +103,9 @@ public final class RepairScheduler {
             new ObservationHolds(masterContext),
             new RowsetRestager(masterContext, nodes, nodeCommands),
             new PinRegistry(masterContext),
-            new PromotionDelays(masterContext));
+            new PromotionDelays(masterContext),
+            new PublishWatcher(),
+            new MoveLog(masterContext.getEnvironment().meterRegistry()));
     maxConcurrentRepairs = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
     voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
@@ -185,7 +196,7 @@ public final class RepairScheduler {
             Ints.max(
                 underReplicatedCount,
                 degradedTabletCount,
-                waitingCount + runningRepairs.size() + queuedMoves.size()))
+                waitingCount + runningRepairs.size() + queuedHeatMoves.size() + queuedStorageMoves.size()))
         .setRunningCloneCount(context.cloneLimiter().getRunningCount())
         .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
         .build();
@@ -201,12 +212,32 @@ public final class RepairScheduler {
     degradedTabletCount = tabletCount;
   }
 
-  boolean acceptsMoves() {
-    return maxConcurrentMoves > 0 && queuedMoves.isEmpty() && runningMoveCount == 0;
+  /** Takes {@code contiguous_version} by replica id, from a node's reply to a publish. */
+  public void recordPublishedVersions(Long2LongMap contiguousVersions) {
+    context.publishes().recordVersions(contiguousVersions);
   }
 
-  void moveReplicas(List<Move> moves) {
-    queuedMoves.addAll(moves);
+  /** Lists the moves that are queued, running or due for a retry. */
+  public List<Move> listPendingMoves() {
+    return Stream.of(
+            queuedHeatMoves, queuedStorageMoves, runningMoves.values(), interruptedMoves.values())
+        .flatMap(Collection::stream)
+        .toList();
+  }
+
+  /** Returns the last move of each of the partitions that have moved most recently. */
+  public Collection<PartitionMove> listLastMoves() {
+    return context.moveLog().listLastMoves();
+  }
+
+  boolean acceptsStorageMoves() {
+    return maxConcurrentMoves > 0
+        && queuedStorageMoves.isEmpty()
+        && runningMoves.values().stream().allMatch(Move::followsHeat);
+  }
+
+  public void moveReplicas(List<Move> moves) {
+    moves.forEach(move -> (move.followsHeat() ? queuedHeatMoves : queuedStorageMoves).add(move));
     startRepairs();
   }
 
@@ -234,25 +265,42 @@ public final class RepairScheduler {
             TabletKey key = queue.removeFirst();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
               Move move = interruptedMoves.remove(key);
-              startRepair(key, context.pins().isPinned(key.partitionId()) ? null : move);
+              startRepair(key, move == null || isDeferredByPin(move) ? null : move);
             }
           }
         });
-    while (runningRepairs.size() < maxConcurrentRepairs
-        && runningMoveCount < maxConcurrentMoves
-        && !queuedMoves.isEmpty()) {
-      Move move = queuedMoves.remove();
+    // Moves of large replicas can take minutes, so heat leaves some slots to a full disk.
+    int reservedCount = queuedStorageMoves.isEmpty() ? 0 : maxConcurrentMoves / 4;
+    startMoves(
+        queuedHeatMoves,
+        () ->
+            runningMoves.values().stream().filter(Move::followsHeat).count()
+                < maxConcurrentMoves - reservedCount);
+    startMoves(queuedStorageMoves, () -> true);
+  }
+
+  private void startMoves(Queue<Move> queue, BooleanSupplier hasSlot) {
+    while (!queue.isEmpty()
+        && runningRepairs.size() < maxConcurrentRepairs
+        && runningMoves.size() < maxConcurrentMoves
+        && hasSlot.getAsBoolean()) {
+      Move move = queue.remove();
       if (!runningRepairs.containsKey(move.tablet())
-          && !context.pins().isPinned(move.tablet().partitionId())) {
+          && !interruptedMoves.containsKey(move.tablet())
+          && !isDeferredByPin(move)) {
         startRepair(move.tablet(), move);
       }
     }
   }
 
-  private void startRepair(TabletKey key, @Nullable Move move) {
+  /** A hot partition may always have an open load, so only its promotions wait for those. */
+  private boolean isDeferredByPin(Move move) {
+    return !move.followsHeat() && context.pins().isPinned(move.tablet().partitionId());
+  }
 
+  private void startRepair(TabletKey key, @Nullable Move move) {
     if (move != null) {
-      runningMoveCount++;
+      runningMoves.put(key, move);
     }
     TabletRepair repair =
         new TabletRepair(
@@ -261,9 +309,7 @@ public final class RepairScheduler {
             move,
             RepairPlanner::planStep,
             result -> {
-              if (move != null) {
-                runningMoveCount--;
-              }
+              runningMoves.remove(key);
               finishRepair(key, move, result);
               startRepairs();
             });
@@ -279,7 +325,7 @@ public final class RepairScheduler {
       context.failures().removeTablet(key);
     } else {
       Tablet tablet = partition.layout().getTablet(key.bucket());
-      context.failures().recordRepair(key, tablet, repair.getFailedNodeIds());
+      context.failures().recordRepair(key, tablet, repair.getNodes().failedNodeIds);
       // A move has only one destination, so it must end before the tablet can get another.
       if (move != null
           && tablet.replicas().stream()
@@ -287,8 +333,8 @@ public final class RepairScheduler {
                   replica ->
                       replica.nodeId() == move.destination().getId()
                           && !replica.isVoting()
-                          && !repair.hasExceededFailureTimeout(replica))) {
-        interruptedMoves.put(key, move);
+                          && !repair.getNodes().hasExceededFailureTimeout(replica))) {
+        interruptedMoves.put(key, move.withRetry());
       }
     }
     checkIfRequested(key);

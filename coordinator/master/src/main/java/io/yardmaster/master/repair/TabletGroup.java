@@ -49,10 +49,6 @@ record TabletGroup(Partition partition, List<Integer> buckets, List<StorageNode>
     return (double) partition.rowCount() * buckets.size() / partition.layout().getBucketCount();
   }
 
-  TabletGroup getFirstHalf() {
-    return new TabletGroup(partition, buckets.subList(0, Math.ceilDiv(buckets.size(), 2)), holders);
-  }
-
   /** Returns what {@code node} would share with the other holders if it replaced one of them. */
   int getSharingPenalty(StorageNode replaced, StorageNode node) {
     return FailureDomains.getSharingPenalty(node, holders)

@@ -1,4 +1,4 @@
 package io.yardmaster.master.repair;
 
 /** Locates a tablet in an image. */
-record TabletKey(long partitionId, int bucket) {}
+public record TabletKey(long partitionId, int bucket) {}

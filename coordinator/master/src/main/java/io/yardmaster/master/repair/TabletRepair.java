@@ -58,16 +58,13 @@ import org.slf4j.LoggerFactory;
  * Repairs one tablet in a loop: observe its replicas, plan one step, execute it. No step depends on
  * an earlier one, so a new master continues wherever this one stopped.
  */
-final class TabletRepair implements RepairPlanner.NodeView {
+final class TabletRepair {
   private static final Logger logger = LoggerFactory.getLogger(TabletRepair.class);
 
   /** After this many steps the tablet yields to others. */
   private static final int MAX_STEP_COUNT = 32;
 
-  private static final int MAX_REFUSAL_COUNT = 3;
-
-  /** A replica that does not vote is replaced after its repairs have failed for this long. */
-  private static final Duration NEW_REPLICA_GRACE_PERIOD = Duration.ofSeconds(30);
+  private static final int MAX_OVERTAKEN_CLONE_COUNT = 3;
 
   private static final Duration MIN_SLOW_LATENCY = Duration.ofMillis(20);
 
@@ -86,21 +83,16 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final @Nullable Move move;
   private final Function<RepairPlanner, RepairStep> strategy;
   private final Consumer<Result> callback;
-  private final Set<Long> refusingNodeIds = new HashSet<>();
-  private final Set<Long> failedNodeIds = new HashSet<>();
-  private final Set<Long> restagedReplicaIds = new HashSet<>();
+  private final RepairNodeView nodes;
+  private final ReplicaChangeProposer proposer;
   private final Map<Long, Long> latencyNanosByNodeId = new TreeMap<>();
   private final List<Runnable> diskReservations = new ArrayList<>();
-  private Runnable pauseRelease = () -> {};
-  private boolean hasRequestedPause;
-  private boolean awaitsPause;
   private boolean isRestaging;
   private int failedSourceCount;
   private int overtakenCloneCount;
   private long cloneDestinationId;
   private long targetVersion;
   private int stepCount;
-  private int refusalCount;
 
   TabletRepair(
       RepairContext context,
@@ -114,6 +106,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
     this.strategy = strategy;
     this.callback = callback;
     masterContext = context.masterContext();
+    nodes = new RepairNodeView(context, key, move);
+    proposer = new ReplicaChangeProposer(context, this, move == null || move.mayPauseCommits());
   }
 
   /** Returns the id of the replica whose clone is queued or running, or 0. */
@@ -121,14 +115,13 @@ final class TabletRepair implements RepairPlanner.NodeView {
     return cloneDestinationId;
   }
 
-  /** Returns whether the repair waits for a clone, a restaging or a pause of commits. */
+  /** Returns whether the repair waits for a clone, a restaging, publishes or a pause of commits. */
   boolean isWaiting() {
-    return cloneDestinationId != 0 || awaitsPause || isRestaging;
+    return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging;
   }
 
-  /** Returns the live nodes that did not answer or execute a command, unless they were busy. */
-  Set<Long> getFailedNodeIds() {
-    return failedNodeIds;
+  RepairNodeView getNodes() {
+    return nodes;
   }
 
   void observeReplicas() {
@@ -142,10 +135,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
     Tablet tablet = partition.layout().getTablet(key.bucket());
     latencyNanosByNodeId.clear();
+    proposer.beginObservation(tablet);
     requestReplicas(
         tablet,
         new TabletObservation(masterContext.getImage(), key.bucket(), new HashMap<>()),
-        tablet.replicas().stream().map(Replica::nodeId).filter(this::isAlive).toList());
+        tablet.replicas().stream().map(Replica::nodeId).filter(nodes::isAlive).toList());
   }
 
   /** Updates {@code observation} with the replies of {@code nodeIds}, and plans the next step. */
@@ -169,7 +163,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                       .put(nodeId, reply.getGetReplicas().getReplicasList().stream().findFirst());
                 } else {
                   observation.responses().remove(nodeId);
-                  failedNodeIds.add(nodeId);
+                  nodes.failedNodeIds.add(nodeId);
                 }
                 pendingNodeIds.remove(nodeId);
                 if (pendingNodeIds.isEmpty()) {
@@ -179,103 +173,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
   }
 
-  @Override
-  public boolean isAlive(long nodeId) {
-    return context.nodes().isAlive(nodeId);
-  }
-
-  @Override
-  public boolean hasRefused(long nodeId) {
-    return refusingNodeIds.contains(nodeId);
-  }
-
-  @Override
-  public boolean hasRestaged(Replica replica) {
-    return restagedReplicaIds.contains(replica.id());
-  }
-
-  @Override
-  public boolean isExpired(long nodeId) {
-    return context.nodes().isExpired(nodeId);
-  }
-
-  @Override
-  public boolean isDraining(long nodeId) {
-    return context.nodes().isDraining(nodeId) || (move != null && move.sourceNodeId() == nodeId);
-  }
-
-  @Override
-  public boolean hasExceededFailureTimeout(Replica replica) {
-    Duration gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
-    return failedNodeIds.contains(replica.nodeId())
-        && context
-            .failures()
-            .hasFailedFor(
-                key,
-                replica.nodeId(),
-                replica.isVoting()
-                    ? gracePeriod
-                    : Comparators.min(gracePeriod, NEW_REPLICA_GRACE_PERIOD));
-  }
-
-  @Override
-  public boolean isOutdated(Replica replica) {
-    return context.outdatedReplicas().isOutdated(key, replica);
-  }
-
-  @Override
-  public boolean tryDelayPromotion(Replica replica) {
-    return context.promotionDelays().tryDelayPromotion(replica);
-  }
-
-  @Override
-  public boolean wasQuarantinedAsCorrupt(Replica replica) {
-    return context.divergence().wasQuarantinedAsCorrupt(replica);
-  }
-
-  @Override
-  public boolean hasNodeBelowWatermark(long nodeId, Tablet tablet) {
-    ReplicaPlacer placer = context.placer();
-    // Rebalancing chooses such a destination only if no emptier node can take the replica.
-    boolean isPlanned = move != null && move.destination().getId() == nodeId && !hasRefused(nodeId);
-    return placer.isAboveWatermark(nodeId)
-        && !isPlanned
-        && placer
-            .chooseNode(tablet, /* sizeBytes= */ 0, this::isDraining, this::hasFailedEarlier)
-            .filter(node -> !placer.isAboveWatermark(node.getId()))
-            .isPresent();
-  }
-
-  @Override
-  public Optional<StorageNode> chooseNode(Tablet tablet, long sizeBytes) {
-    ReplicaPlacer placer = context.placer();
-    return move == null
-        ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
-        : Optional.of(move.destination())
-            .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
-            .filter(node -> placer.admitMove(move.sourceNodeId(), node, sizeBytes));
-  }
-
-  @Override
-  public Optional<Replica> chooseSource(Replica destination, List<Replica> sources) {
-    return sources.stream()
-        .max(
-            Comparator.comparingLong(
-                source ->
-                    context
-                        .failures()
-                        .getNanosSinceFailedClone(source.nodeId(), destination.nodeId())));
-  }
-
-  private boolean hasFailedEarlier(long nodeId) {
-    return context.failures().hasFailedFor(key, nodeId, Duration.ZERO);
-  }
-
   private @Nullable Partition findPartition() {
     return masterContext.getImage().partitions().get(key.partitionId());
   }
 
-  private void planStep(Tablet tablet, TabletObservation observation) {
+  void planStep(Tablet tablet, TabletObservation observation) {
     Partition partition = findPartition();
     if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
       observeReplicas();
@@ -295,34 +197,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
                 .filter(write -> write.includesBucket(key.bucket()))
                 .toList(),
             context.pins(),
-            this);
+            nodes);
     RepairStep step = strategy.apply(planner);
     logger.debug("tabletId={}: {}", tablet.id(), step);
     recordDataLoss(planner);
     executeStep(step, planner);
-  }
-
-  /** Starts a change with the observed state of the replicas, by which replay decides it. */
-  private ReplicaChange.Builder createChange(RepairPlanner planner) {
-    TabletObservation observation = planner.observation();
-    ReplicaChange.Builder change =
-        ReplicaChange.newBuilder()
-            .setPartitionId(key.partitionId())
-            .setBucket(key.bucket())
-            .setObservedJournalIndex(observation.image().journalIndex());
-    for (Replica replica : planner.tablet().replicas()) {
-      change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
-      observation
-          .findInfo(replica)
-          .filter(info -> info.getStagedTxnIdsCount() > 0)
-          .ifPresent(
-              info ->
-                  change
-                      .addStagedRowsetsBuilder()
-                      .setReplicaId(replica.id())
-                      .addAllTxnIds(info.getStagedTxnIdsList()));
-    }
-    return change;
   }
 
   private void executeStep(RepairStep step, RepairPlanner planner) {
@@ -330,7 +209,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
     Tablet tablet = planner.tablet();
     TabletObservation observation = planner.observation();
     NodeCommands nodeCommands = context.nodeCommands();
-    ReplicaChange.Builder change = createChange(planner);
+    ReplicaChange.Builder change = ReplicaChange.newBuilder();
     switch (step) {
       case Finish _ -> finish(Result.FINISHED);
       case RetryLater _ -> finish(Result.RETRY_LATER);
@@ -356,23 +235,23 @@ final class TabletRepair implements RepairPlanner.NodeView {
       case Add(long nodeId) -> {
         context.placer().adjustReplicaCount(nodeId, 1);
         diskReservations.add(context.placer().reserveBytes(nodeId, observation.getMaxSizeBytes()));
-        proposeChange(planner, change.setAddNodeId(nodeId), () -> {});
+        proposer.proposeChange(planner, change.setAddNodeId(nodeId), () -> {});
       }
       case Promote(Replica replica, long replacedId) ->
-          proposeChange(
+          proposer.proposeChange(
               planner,
               change.setPromoteReplicaId(replica.id()).setReplacedReplicaId(replacedId),
               () ->
                   tablet
                       .findReplica(replacedId)
-                      .ifPresent(replaced -> dropReplica(replaced, observation)));
+                      .ifPresent(replaced -> finishReplacement(tablet, replaced, observation)));
       case Demote(Replica replica) ->
-          proposeChange(
+          proposer.proposeChange(
               planner,
               change.setDemoteReplicaId(replica.id()),
               () -> context.divergence().setQuarantinedAsCorrupt(replica, false));
       case Quarantine(Replica replica, String reason) ->
-          proposeChange(
+          proposer.proposeChange(
               planner,
               change
                   .setQuarantineReplicaId(replica.id())
@@ -388,7 +267,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                     reason);
               });
       case Remove(Replica replica) ->
-          proposeChange(
+          proposer.proposeChange(
               planner,
               change.setRemoveReplicaId(replica.id()),
               () -> dropReplica(replica, observation));
@@ -396,7 +275,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   private void restageRowsets(Tablet tablet, Replica replica, List<Long> txnIds) {
-    restagedReplicaIds.add(replica.id());
+    nodes.restagedReplicaIds.add(replica.id());
     isRestaging = true;
     context
         .restager()
@@ -427,6 +306,13 @@ final class TabletRepair implements RepairPlanner.NodeView {
         reply -> continueAfterReply(replica.nodeId(), reply));
   }
 
+  private void finishReplacement(Tablet tablet, Replica replaced, TabletObservation observation) {
+    if (move != null && move.sourceNodeId() == replaced.nodeId()) {
+      context.moveLog().recordFinishedMove(move, tablet.id(), observation.getMaxSizeBytes());
+    }
+    dropReplica(replaced, observation);
+  }
+
   private void dropReplica(Replica removed, TabletObservation observation) {
     context.placer().adjustReplicaCount(removed.nodeId(), -1);
     context.divergence().setQuarantinedAsCorrupt(removed, false);
@@ -445,8 +331,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void cloneReplica(
       Clone clone, Partition partition, Tablet tablet, TabletObservation observation) {
     boolean isOvertaken = observation.getContiguousVersion(clone.destination()) >= targetVersion;
-    if (isOvertaken && !hasRequestedPause && ++overtakenCloneCount == MAX_REFUSAL_COUNT) {
-      pauseCommits(partition.tableId());
+    if (isOvertaken
+        && ++overtakenCloneCount == MAX_OVERTAKEN_CLONE_COUNT
+        && proposer.tryPauseCommits(partition.tableId())) {
       return;
     }
     long sourceNodeId = clone.source().nodeId();
@@ -520,7 +407,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       }
     }
     if (status == Status.TIMEOUT && !attempt.isGenerous()) {
-      refusingNodeIds.add(nodeId);
+      nodes.refusingNodeIds.add(nodeId);
       observeReplicas();
     } else {
       continueAfterReply(nodeId, reply);
@@ -530,55 +417,21 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private void continueAfterReply(long nodeId, Reply reply) {
     if (reply.getStatus() != Status.OK) {
       logger.debug("Repair of {} failed with {}: {}", key, reply.getStatus(), reply.getMessage());
-      refusingNodeIds.add(nodeId);
+      nodes.refusingNodeIds.add(nodeId);
       if (reply.getStatus() != Status.BUSY) {
-        failedNodeIds.add(nodeId);
+        nodes.failedNodeIds.add(nodeId);
       }
     }
     observeReplicas();
   }
 
-  private void proposeChange(
-      RepairPlanner planner, ReplicaChange.Builder change, Runnable onAccepted) {
-    // A pre-committed load can block a removal for days, which must not fill the journal.
-    if (!JournalReplay.isAcceptable(masterContext.getTransactionStore(), change.build())) {
-      continueAfterRefusal(planner, change);
-      return;
-    }
-    Runnable onDecided = context.pins().addPendingChange();
-    journalChange(
-        planner.partition().tableId(),
-        change.build(),
-        outcome -> {
-          onDecided.run();
-          if (MasterContext.isAccepted(outcome)) {
-            releasePause();
-            onAccepted.run();
-            observeReplicas();
-          } else {
-            continueAfterRefusal(planner, change);
-          }
-        });
-  }
-
-  /** Most refusals only mean that a load has overtaken the observation. */
-  private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
-    if (++refusalCount < MAX_REFUSAL_COUNT) {
-      refreshObservation(planner);
-    } else if (!hasRequestedPause && isObservationStale(change)) {
-      pauseCommits(planner.partition().tableId());
-    } else {
-      finish(Result.RETRY_LATER);
-    }
-  }
-
   /** Asks only the fast nodes again, since their replies aged while a slow one was awaited. */
-  private void refreshObservation(RepairPlanner planner) {
+  void refreshObservation(RepairPlanner planner) {
     long maxLatencyNanos = latencyNanosByNodeId.values().stream().reduce(0L, Math::max);
     List<Long> fastNodeIds =
         List.copyOf(
             Maps.filterValues(latencyNanosByNodeId, nanos -> nanos < maxLatencyNanos / 2).keySet());
-    if (hasRequestedPause
+    if (proposer.hasRequestedPause()
         || fastNodeIds.isEmpty()
         || maxLatencyNanos < MIN_SLOW_LATENCY.toNanos()) {
       observeReplicas();
@@ -587,59 +440,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
   }
 
-  /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
-  private boolean isObservationStale(ReplicaChange.Builder change) {
-    Partition partition = findPartition();
-    ReplicaChange.Builder current = change.clone();
-    change
-        .getContiguousVersionsMap()
-        .forEach(
-            (replicaId, version) ->
-                current.putContiguousVersions(
-                    replicaId, version >= targetVersion ? Long.MAX_VALUE : version));
-    return partition != null
-        && partition.getCommittedTabletVersion(key.bucket()) > targetVersion
-        && JournalReplay.isAcceptable(masterContext.getTransactionStore(), current.build());
-  }
-
-  private void journalChange(long tableId, ReplicaChange change, Consumer<Outcome> callback) {
-    masterContext
-        .getCommitGate()
-        .acquireHold(
-            new CommitGate.HoldRequest(
-                CommitGate.Reason.REPLICA_CHANGE, Set.of(tableId), /* lease= */ null),
-            hold ->
-                masterContext.propose(
-                    JournalRecord.newBuilder().setReplicaChange(change),
-                    outcome -> {
-                      hold.release();
-                      callback.accept(outcome);
-                    }));
-  }
-
-  private void pauseCommits(long tableId) {
-    hasRequestedPause = true;
-    awaitsPause = true;
-    context
-        .observationHolds()
-        .requestHold(
-            tableId,
-            release -> {
-              awaitsPause = false;
-              pauseRelease = release;
-              refusalCount = 0;
-              observeReplicas();
-            });
-  }
-
-  private void releasePause() {
-    Runnable release = pauseRelease;
-    pauseRelease = () -> {};
-    release.run();
-  }
-
-  private void finish(Result result) {
-    releasePause();
+  void finish(Result result) {
+    proposer.close();
     diskReservations.forEach(Runnable::run);
     callback.accept(result);
   }

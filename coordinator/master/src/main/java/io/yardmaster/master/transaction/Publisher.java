@@ -1,5 +1,6 @@
 package io.yardmaster.master.transaction;
 
+import io.yardmaster.master.heat.HeatMonitor;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
@@ -64,6 +65,7 @@ public final class Publisher {
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final CompactionMonitor compaction;
+  private final HeatMonitor heatMonitor;
   private final PublishSender sender;
   private final VisibilityWaiters waiters;
   private final Timer publishTimer;
@@ -77,12 +79,14 @@ public final class Publisher {
       NodeMonitor nodes,
       RepairScheduler repairs,
       NodeCommands nodeCommands,
-      CompactionMonitor compaction) {
+      CompactionMonitor compaction,
+      HeatMonitor heatMonitor) {
     this.masterContext = masterContext;
     this.nodes = nodes;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
     this.compaction = compaction;
+    this.heatMonitor = heatMonitor;
     waiters = new VisibilityWaiters(masterContext);
     publishTimer =
         masterContext.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
@@ -176,6 +180,7 @@ public final class Publisher {
         || !NodeCommands.isFromRegisteredProcess(masterContext.getImage(), nodeId, reply)) {
       return;
     }
+    repairs.recordPublishedVersions(contiguousVersions);
     for (Publication publication : publications) {
       publication.recordVersions(nodeId, contiguousVersions);
       proposeIfReady(publication);
@@ -245,6 +250,7 @@ public final class Publisher {
     publication.phase = Phase.VISIBLE;
     waiters.notifyVisible(transaction.getTxnId());
     publishTimer.record(masterContext.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
+    heatMonitor.recordVisibleTransaction(transaction);
     long rowCount =
         transaction.getPartitionsList().stream().mapToLong(PartitionWrite::getRowCount).sum();
     for (WrittenTablet written : WrittenTablet.listTablets(masterContext.getImage(), transaction)) {

@@ -2,6 +2,9 @@ package io.yardmaster.master.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import io.yardmaster.master.heat.Traffic;
+import io.yardmaster.master.heat.HeatMap;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
@@ -27,13 +30,12 @@ import org.pcollections.TreePMap;
 
 class RebalancerTest {
   private static final int BUCKET_COUNT = 4;
-  private static final NodeCapacities CAPACITIES = new NodeCapacities(30, Map.of());
 
   @Test
   void fillsNewNodesEvenlyAndThenStops() {
     MetadataImage image = createImage(6, 60, _ -> 1);
 
-    MetadataImage balanced = rebalance(image, 6, new WriteRates(image, 0));
+    MetadataImage balanced = rebalance(image, 6, HeatMap.EMPTY);
 
     assertThat(List.copyOf(ReplicaPlacer.countReplicas(balanced).values()))
         .hasSize(6)
@@ -54,8 +56,8 @@ class RebalancerTest {
     MetadataImage within = createImage(6, 60, partitionId -> partitionId <= 31 ? 1 : 4);
     MetadataImage beyond = createImage(6, 60, partitionId -> partitionId <= 32 ? 1 : 4);
 
-    assertThat(planMoves(within, 6, new WriteRates(within, 0))).isEmpty();
-    assertThat(planMoves(beyond, 6, new WriteRates(beyond, 0))).isNotEmpty();
+    assertThat(planMoves(within, 6, HeatMap.EMPTY)).isEmpty();
+    assertThat(planMoves(beyond, 6, HeatMap.EMPTY)).isNotEmpty();
   }
 
   @Test
@@ -64,40 +66,43 @@ class RebalancerTest {
     MetadataImage within = loadRows(image, partitionId -> partitionId <= 100 ? 1_090_000 : 910_000);
     MetadataImage beyond = loadRows(image, partitionId -> partitionId <= 100 ? 1_110_000 : 890_000);
 
-    assertThat(planMoves(within, 6, new WriteRates(within, 0))).isEmpty();
-    assertThat(planMoves(beyond, 6, new WriteRates(beyond, 0)))
+    assertThat(planMoves(within, 6, HeatMap.EMPTY)).isEmpty();
+    assertThat(planMoves(beyond, 6, HeatMap.EMPTY))
         .isNotEmpty()
         .allMatch(move -> move.sourceNodeId() <= 3);
   }
 
   @Test
-  void spreadsBusyPartitionsOverBalancedNodes() {
-    MetadataImage image = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
-    WriteRates rates = createRates(image, 4, 90);
+  void fillsNewNodesWithHotPartitionsOnlyUpToTargetLoad() {
+    MetadataImage image = createImage(6, 60, _ -> 1);
+    // Each group has a load of 0.2, and the target is 0.275.
+    HeatMap heat = createHeat(Map.of(1L, 3.2, 2L, 3.2), LongSet.of(LongStream.rangeClosed(3, 60).toArray()));
 
-    MetadataImage balanced = rebalance(image, 6, rates);
+    MetadataImage balanced = rebalance(image, 6, heat);
 
-    assertThat(balanced.nodes().keySet())
+    assertThat(List.of(4L, 5L, 6L))
         .allSatisfy(
             nodeId ->
-                assertThat(
-                        LongStream.rangeClosed(1, 4)
-                            .filter(id -> balanced.getPartition(id).layout().hasReplicaOn(nodeId)))
-                    .hasSize(2));
+                assertThat(ReplicaPlacer.countReplicas(balanced).get((long) nodeId))
+                    .isEqualTo(BUCKET_COUNT));
   }
 
   @Test
-  void leavesPartitionWithManyVersionsUntilItsFirstRowsetsHaveExpired() {
-    MetadataImage image = createImage(6, 2, _ -> 1);
-    MetadataImage written = commitVersions(image, 2, 1_000);
-    WriteRates rates = createRates(image, 2, 1_000);
+  void movesNoHotPartitionToLoadedNode() {
+    MetadataImage image = createImage(6, 60, partitionId -> partitionId == 1 ? 4 : 1);
+    HeatMap heat = createHeat(Map.of(1L, 4.0, 2L, 2.0), LongSet.of());
 
-    assertThat(planMoves(image, 6, createRates(image, 2, 50))).isNotEmpty();
-    assertThat(planMoves(written, 6, rates)).isEmpty();
-    rates.advanceTo(written, TimeUnit.MINUTES.toNanos(9));
-    assertThat(planMoves(written, 6, rates)).isEmpty();
-    rates.advanceTo(written, TimeUnit.MINUTES.toNanos(13));
-    assertThat(planMoves(written, 6, rates)).isNotEmpty();
+    assertThat(planMoves(image, 6, heat))
+        .isNotEmpty()
+        .noneMatch(move -> move.tablet().partitionId() == 2);
+  }
+
+  @Test
+  void leavesPartitionWithLongRetainedHistory() {
+    MetadataImage image = createImage(6, 2, _ -> 1);
+
+    assertThat(planMoves(image, 6, HeatMap.EMPTY)).isNotEmpty();
+    assertThat(planMoves(image, 6, createHeat(Map.of(), LongSet.of(1, 2)))).isEmpty();
   }
 
   @Test
@@ -111,7 +116,7 @@ class RebalancerTest {
 
     for (int round = 0; round < 4; round++) {
       budget.addWrittenRows(1_000_000);
-      moveCounts.add(planMoves(image, 6, new WriteRates(image, round), budget).size());
+      moveCounts.add(planMoves(image, 6, HeatMap.EMPTY, budget).size());
     }
 
     assertThat(moveCounts).containsExactly(0, BUCKET_COUNT, 0, BUCKET_COUNT);
@@ -124,8 +129,8 @@ class RebalancerTest {
     CopyBudget budget = new CopyBudget();
     budget.addWrittenRows(1_000_000_000);
 
-    assertThat(planMoves(balanced, 6, new WriteRates(balanced, 0), budget)).isEmpty();
-    assertThat(planMoves(uneven, 6, new WriteRates(uneven, 0), budget)).isEmpty();
+    assertThat(planMoves(balanced, 6, HeatMap.EMPTY, budget)).isEmpty();
+    assertThat(planMoves(uneven, 6, HeatMap.EMPTY, budget)).isEmpty();
   }
 
   @Test
@@ -134,23 +139,23 @@ class RebalancerTest {
     MetadataImage balanced =
         loadRows(createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4), _ -> 1_000_000);
 
-    assertThat(planMoves(expanded, 6, new WriteRates(expanded, 0), new CopyBudget())).isNotEmpty();
-    assertThat(planMoves(balanced, 5, new WriteRates(balanced, 0), new CopyBudget())).isNotEmpty();
+    assertThat(planMoves(expanded, 6, HeatMap.EMPTY, new CopyBudget())).isNotEmpty();
+    assertThat(planMoves(balanced, 5, HeatMap.EMPTY, new CopyBudget())).isNotEmpty();
   }
 
   @Test
   void movesYoungPartitionOffFullNode() {
     MetadataImage image = createImage(6, 1, _ -> 4);
-    WriteRates rates = createRates(image, 1, 1_000);
+    HeatMap heat = createHeat(Map.of(), LongSet.of(1));
 
-    assertThat(planMoves(image, 5, rates)).isNotEmpty().allMatch(move -> move.sourceNodeId() == 6);
+    assertThat(planMoves(image, 5, heat)).isNotEmpty().allMatch(move -> move.sourceNodeId() == 6);
   }
 
   @Test
   void movesReplicasOffFullNode() {
     MetadataImage image = createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4);
 
-    assertThat(planMoves(image, 5, new WriteRates(image, 0)))
+    assertThat(planMoves(image, 5, HeatMap.EMPTY))
         .isNotEmpty()
         .allMatch(move -> move.sourceNodeId() == 6);
   }
@@ -163,8 +168,8 @@ class RebalancerTest {
       nodes = nodes.plus(nodeId, image.getNode(nodeId).toBuilder().setRack("a").build());
     }
 
-    assertThat(planMoves(image, 4, new WriteRates(image, 0))).isEmpty();
-    assertThat(planMoves(createImage(nodes, image.partitions()), 4, new WriteRates(image, 0)))
+    assertThat(planMoves(image, 4, HeatMap.EMPTY)).isEmpty();
+    assertThat(planMoves(createImage(nodes, image.partitions()), 4, HeatMap.EMPTY))
         .hasSize(BUCKET_COUNT)
         .allMatch(move -> move.sourceNodeId() <= 2 && move.destination().getId() == 4);
   }
@@ -183,34 +188,26 @@ class RebalancerTest {
     return createImage(image.nodes(), partitions);
   }
 
-  /** Returns the rates directly after {@link #commitVersions}. */
-  private static WriteRates createRates(MetadataImage image, int partitionCount, int versionCount) {
-    WriteRates rates = new WriteRates(image, 0);
-    rates.advanceTo(commitVersions(image, partitionCount, versionCount), 0);
-    return rates;
+  private static HeatMap createHeat(
+      Map<Long, Double> versionRatesByPartitionId, LongSet longHistoryPartitionIds) {
+    return new HeatMap(
+        Maps.transformValues(versionRatesByPartitionId, rate -> new Traffic(rate, 0, 0)),
+        Map.of(),
+        Map.of(),
+        LongSet.of(),
+        longHistoryPartitionIds,
+        NodeCapacities.UNKNOWN,
+        0);
   }
 
-  private static MetadataImage commitVersions(
-      MetadataImage image, int partitionCount, int versionCount) {
-    PSortedMap<Long, Partition> partitions = image.partitions();
-    for (long partitionId = 1; partitionId <= partitionCount; partitionId++) {
-      Partition partition = image.getPartition(partitionId);
-      for (int version = 0; version < versionCount; version++) {
-        partition = partition.withNextVersionCommitted();
-      }
-      partitions = partitions.plus(partitionId, partition);
-    }
-    return createImage(image.nodes(), partitions);
-  }
-
-  private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
+  private static List<Move> planMoves(MetadataImage image, int destinationCount, HeatMap heat) {
     CopyBudget budget = new CopyBudget();
     budget.addWrittenRows(Long.MAX_VALUE);
-    return planMoves(image, destinationCount, rates, budget);
+    return planMoves(image, destinationCount, heat, budget);
   }
 
   private static List<Move> planMoves(
-      MetadataImage image, int destinationCount, WriteRates rates, CopyBudget budget) {
+      MetadataImage image, int destinationCount, HeatMap heat, CopyBudget budget) {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
     return Rebalancer.planMoves(
         new Rebalancer.ClusterView(
@@ -224,17 +221,17 @@ class RebalancerTest {
                     Collectors.toMap(
                         StorageNode::getId,
                         node -> nodes.indexOf(node) < destinationCount ? 90.0 : 100.0)),
-            CAPACITIES,
+            heat,
             BUCKET_COUNT),
-        rates,
-        budget);
+        budget,
+        /* seed= */ 0);
   }
 
   private static MetadataImage rebalance(
-      MetadataImage initialImage, int destinationCount, WriteRates rates) {
+      MetadataImage initialImage, int destinationCount, HeatMap heat) {
     MetadataImage image = initialImage;
     for (int round = 0; round < 10; round++) {
-      List<Move> moves = planMoves(image, destinationCount, rates);
+      List<Move> moves = planMoves(image, destinationCount, heat);
       if (moves.isEmpty()) {
         return image;
       }

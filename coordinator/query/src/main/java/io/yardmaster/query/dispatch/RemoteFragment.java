@@ -2,6 +2,7 @@ package io.yardmaster.query.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.yardmaster.cluster.topology.ScanStatistics;
 import com.google.common.base.Throwables;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.cluster.topology.NodeHealth;
@@ -59,6 +60,7 @@ final class RemoteFragment {
   private boolean running;
   private boolean awaitingReply;
   private long callStartNanos;
+  private int replyCount;
   private boolean probing;
 
   RemoteFragment(DispatchServices services, FragmentGroup group, int fragmentId, NodeScan scan) {
@@ -228,7 +230,7 @@ final class RemoteFragment {
   private void call(Request.Builder request, Consumer<Page> pageHandler) {
     awaitingReply = true;
     callStartNanos = services.eventLoop().nanoTime();
-
+    Runnable onReply = services.topology().getScanStatistics().beginCall(scan.nodeId());
     var _ =
         services
             .storageClient()
@@ -238,8 +240,10 @@ final class RemoteFragment {
                 request.build(),
                 Duration.ofMillis(getRemainingMillis()))
             .whenComplete(
-                (reply, failure) ->
-                    group.execute(() -> handleOutcome(reply, failure, pageHandler)));
+                (reply, failure) -> {
+                  onReply.run();
+                  group.execute(() -> handleOutcome(reply, failure, pageHandler));
+                });
   }
 
   private void handleOutcome(
@@ -262,11 +266,26 @@ final class RemoteFragment {
         permit.release();
         mergePermit.release();
       }
-      for (OperatorStatistics statistics : page.getStatisticsList()) {
-        services.nodeSecondsCounter().increment(statistics.getElapsedNanos() / 1e9);
-        services.scannedRowCounter().increment((double) statistics.getScannedRowCount());
-      }
+      recordStatistics(page);
       pageHandler.accept(page);
+    }
+  }
+
+  private void recordStatistics(Page page) {
+    long elapsedNanos = 0;
+    long scannedRowCount = 0;
+    for (OperatorStatistics statistics : page.getStatisticsList()) {
+      elapsedNanos += statistics.getElapsedNanos();
+      scannedRowCount += statistics.getScannedRowCount();
+    }
+    services.nodeSecondsCounter().increment(elapsedNanos / 1e9);
+    services.scannedRowCounter().increment((double) scannedRowCount);
+    ScanStatistics statistics = services.topology().getScanStatistics();
+    scan.recordScannedRows(scannedRowCount, statistics);
+    // A later page has also waited for its reader, and a shuffle for other nodes.
+    if (++replyCount == 1 && page.getLast() && !scan.tablets().isEmpty()) {
+      long latencyNanos = services.eventLoop().nanoTime() - callStartNanos;
+      statistics.recordWait(scan.nodeId(), Math.max(1, latencyNanos - elapsedNanos));
     }
   }
 

@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
  * <p>All coordinators prefer the same replica of a tablet, so that the nodes' page caches hold its
  * rows once, and not once for each replica. Only the reads of tiny tablets are spread at random. A
  * node without a free permit gets a tablet only if the other replicas have longer queues.
+ *
+ * <p>Both preferences yield to load: a replica is avoided while calls wait much longer on its node
+ * than on another of the tablet's.
  */
 final class ReplicaSelector {
   /** About 5 ms of scanning, which is 20 times the cost of a call. */
@@ -38,9 +41,14 @@ final class ReplicaSelector {
   /** Scanning this many rows costs as much as a call. */
   private static final long MIN_ROW_COUNT_FOR_OWN_CALL = 5_000;
 
+  // A node is overloaded beyond this multiple of the shortest wait, plus the tolerated time.
+  private static final double TOLERATED_WAIT_FACTOR = 2;
+  private static final double TOLERATED_WAIT_NANOS = 10e6;
+
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.<Candidate, NodeHealth>comparing(candidate -> candidate.health)
           .thenComparingInt(candidate -> candidate.queuePosition)
+          .thenComparing(candidate -> candidate.isOverloaded)
           .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
           .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
           .thenComparingInt(candidate -> -candidate.unassignedTabletCount)
@@ -50,6 +58,7 @@ final class ReplicaSelector {
   private static final class Candidate {
     final NodeHealth health;
     final int queuePosition;
+    final double waitNanos;
     final int tieBreaker;
     final List<TabletScan> assignedTablets = new ArrayList<>();
     long assignedRowCount;
@@ -58,9 +67,13 @@ final class ReplicaSelector {
     /** For the tablet that is being assigned; 0 is its preferred replica. */
     int affinityIndex;
 
-    Candidate(NodeHealth health, int queuePosition, int tieBreaker) {
+    /** Compared with the other replicas of the tablet that is being assigned. */
+    boolean isOverloaded;
+
+    Candidate(NodeHealth health, int queuePosition, double waitNanos, int tieBreaker) {
       this.health = health;
       this.queuePosition = queuePosition;
+      this.waitNanos = waitNanos;
       this.tieBreaker = tieBreaker;
     }
   }
@@ -80,6 +93,7 @@ final class ReplicaSelector {
     for (TabletScan tablet : tablets) {
       TabletLayout layout = tablet.getLayout();
       long rowCount = tablet.partitionScan().estimateRowsPerTablet();
+      double maxWaitNanos = computeToleratedWaitNanos(tablet, candidates);
       Candidate best = null;
       Candidate preferred = null;
       for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
@@ -91,6 +105,7 @@ final class ReplicaSelector {
             || excludedNodeIds.contains(layout.getNodeId(slot))) {
           continue;
         }
+        candidate.isOverloaded = candidate.waitNanos > maxWaitNanos;
         candidate.affinityIndex =
             rowCount < MIN_ROW_COUNT_FOR_AFFINITY
                 ? 0
@@ -108,6 +123,7 @@ final class ReplicaSelector {
       if (preferred != null
           && preferred.health == best.health
           && preferred.queuePosition == best.queuePosition
+          && preferred.isOverloaded == best.isOverloaded
           && preferred.assignedRowCount - best.assignedRowCount
               < Math.max(rowCount, TARGET_ROWS_PER_NODE)) {
         best = preferred;
@@ -157,6 +173,21 @@ final class ReplicaSelector {
     return nodeIds.subList(0, Math.min(maxCount, nodeIds.size()));
   }
 
+  private static double computeToleratedWaitNanos(
+      TabletScan tablet, Long2ObjectMap<Candidate> candidates) {
+    TabletLayout layout = tablet.getLayout();
+    double minWaitNanos = Double.POSITIVE_INFINITY;
+    for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
+        slot < layout.getEndSlot(tablet.bucket());
+        slot++) {
+      Candidate candidate = candidates.get(layout.getNodeId(slot));
+      if (layout.isVoting(slot) && candidate.health == NodeHealth.HEALTHY) {
+        minWaitNanos = Math.min(minWaitNanos, candidate.waitNanos);
+      }
+    }
+    return TOLERATED_WAIT_FACTOR * minWaitNanos + TOLERATED_WAIT_NANOS;
+  }
+
   /**
    * Orders a tablet's replicas by node id, and rotates that order whenever consecutive buckets have
    * about {@link #TARGET_ROWS_PER_NODE}. A power of two of them changes rarely as the tablets grow.
@@ -189,6 +220,7 @@ final class ReplicaSelector {
                     new Candidate(
                         topology.getHealth(nodeId),
                         context.getQueuePosition(nodeId),
+                        topology.getScanStatistics().estimateWaitNanos(nodeId),
                         random.nextInt()))
             .unassignedTabletCount++;
       }

@@ -1,5 +1,6 @@
 package io.yardmaster.server.monitoring;
 
+import java.util.DoubleSummaryStatistics;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.NodeStatus;
@@ -36,6 +37,14 @@ record ClusterGauges(ClusterContext cluster) {
                 .max()
                 .orElse(0));
     addStatusGauge(
+        "highest.node.load",
+        "Load of the busiest storage node; 1 saturates its compaction or one core",
+        () -> summarizeNodeLoads().getCount() == 0 ? 0 : summarizeNodeLoads().getMax());
+    addStatusGauge(
+        "mean.node.load",
+        "Mean load of the live storage nodes",
+        () -> summarizeNodeLoads().getAverage());
+    addStatusGauge(
         "oldest.unpublished.seconds",
         "Age of the oldest committed transaction that is not visible",
         this::computeOldestUnpublishedSeconds);
@@ -60,6 +69,12 @@ record ClusterGauges(ClusterContext cluster) {
         .filter(status -> status.getState() == TransactionState.COMMITTED)
         .mapToDouble(status -> (nowMillis - status.getTimeMillis()) / 1000.0)
         .reduce(0, Math::max);
+  }
+
+  private DoubleSummaryStatistics summarizeNodeLoads() {
+    return cluster.health().getStatus().getHeat().getNodeLoadsList().stream()
+        .mapToDouble(Float::doubleValue)
+        .summaryStatistics();
   }
 
   private MetadataImage getImage() {

@@ -1,5 +1,13 @@
 package io.yardmaster.statement.listing;
 
+import com.google.common.collect.Streams;
+import java.util.Optional;
+import java.util.Locale;
+import java.util.HashMap;
+import io.yardmaster.cluster.proto.PartitionMove;
+import io.yardmaster.cluster.proto.PartitionHeat;
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.HeatStatus;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -83,6 +91,9 @@ public final class ClusterListings {
   private VirtualTable listNodes() {
     Map<Long, NodeStatus> statuses =
         Maps.uniqueIndex(health.getStatus().getNodesList(), NodeStatus::getNodeId);
+    HeatStatus heat = health.getStatus().getHeat();
+    Map<Long, Float> loads = new HashMap<>();
+    Streams.forEachPair(heat.getNodeIdsList().stream(), heat.getNodeLoadsList().stream(), loads::put);
     record Row(StorageNode node, NodeStatus status) {}
     return new Listing<Row>()
         .addInteger("BackendId", row -> row.node().getId())
@@ -107,6 +118,7 @@ public final class ClusterListings {
         .addInteger("MaxRowsetCount", row -> row.status().getHighestRowsetCount())
         .addText("Rack", row -> row.node().getRack())
         .addText("ErrMsg", row -> row.status().getError())
+        .addText("Load", row -> formatRate(loads.getOrDefault(row.node().getId(), 0f)))
         .build(
             () ->
                 context.getImage().nodes().values().stream()
@@ -157,6 +169,13 @@ public final class ClusterListings {
   private VirtualTable listPartitions(Table table) {
     List<ColumnDefinition> columns = Tables.getPartitionColumns(table.definition());
     List<String> hashColumns = Tables.getNames(Tables.getDistributionColumns(table.definition()));
+    ClusterStatus status = health.getStatus();
+    Map<Long, PartitionHeat> heats =
+        Maps.uniqueIndex(status.getHeat().getPartitionsList(), PartitionHeat::getPartitionId);
+    Map<Long, PartitionMove> moves =
+        Maps.uniqueIndex(status.getLastMovesList(), PartitionMove::getPartitionId);
+    Function<Partition, Optional<PartitionHeat>> findHeat =
+        partition -> Optional.ofNullable(heats.get(partition.id()));
     return new Listing<Partition>()
         .addInteger("PartitionId", Partition::id)
         .addText("PartitionName", partition -> partition.definition().getName())
@@ -173,6 +192,12 @@ public final class ClusterListings {
         .addInteger("Buckets", partition -> partition.layout().getBucketCount())
         .addInteger("ReplicationNum", partition -> partition.layout().getReplicationFactor())
         .addInteger("LoadedRowCount", partition -> partition.statistics().loadedRowCount())
+        .addInteger("BackendCount", partition -> partition.layout().listNodeIds().size())
+        .addText("Load", partition -> findHeat.apply(partition).map(heat -> formatRate(heat.getLoad())).orElse(null))
+        .addText("Traffic", partition -> findHeat.apply(partition).map(ClusterListings::formatTraffic).orElse(null))
+        .addText(
+            "LastMoveReason",
+            partition -> Optional.ofNullable(moves.get(partition.id())).map(PartitionMove::getReason).orElse(null))
         .build(Tables.getPartitions(context.getImage(), table, List.of())::stream);
   }
 
@@ -286,6 +311,18 @@ public final class ClusterListings {
       QualifiedNameContext name, @Nullable PartitionSelectionContext selection) {
     return Tables.getPartitions(
         context.getImage(), getTable(name), Clauses.decodePartitionNames(selection));
+  }
+
+  private static String formatRate(double rate) {
+    return String.format(Locale.ROOT, "%.2f", rate);
+  }
+
+  private static String formatTraffic(PartitionHeat heat) {
+    return "%s versions/s, %s/s written, %d rows/s scanned"
+        .formatted(
+            formatRate(heat.getVersionsPerSecond()),
+            Formats.formatSize((long) heat.getWrittenBytesPerSecond()),
+            (long) heat.getScannedRowsPerSecond());
   }
 
   private static String getHost(String address) {

@@ -1,0 +1,171 @@
+package io.yardmaster.master.repair;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import io.yardmaster.master.context.CommitGate;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.master.member.NodeCommands;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.repair.RepairStep.Add;
+import io.yardmaster.master.repair.RepairStep.Clone;
+import io.yardmaster.master.repair.RepairStep.Create;
+import io.yardmaster.master.repair.RepairStep.Demote;
+import io.yardmaster.master.repair.RepairStep.DropRetired;
+import io.yardmaster.master.repair.RepairStep.Finish;
+import io.yardmaster.master.repair.RepairStep.Promote;
+import io.yardmaster.master.repair.RepairStep.Publish;
+import io.yardmaster.master.repair.RepairStep.Quarantine;
+import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.Restage;
+import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.protocol.CloneReplicaRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Schema;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.protocol.TransactionVersions;
+import io.yardmaster.protocol.WriteRowsRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes as one {@link TabletRepair} has experienced them, and as its move wants them. */
+final class RepairNodeView implements RepairPlanner.NodeView {
+  /** A replica that does not vote is replaced after its repairs have failed for this long. */
+  private static final Duration NEW_REPLICA_GRACE_PERIOD = Duration.ofSeconds(30);
+
+  final Set<Long> refusingNodeIds = new HashSet<>();
+
+  /** The live nodes that did not answer or execute a command, unless they were busy. */
+  final Set<Long> failedNodeIds = new HashSet<>();
+
+  final Set<Long> restagedReplicaIds = new HashSet<>();
+
+  private final RepairContext context;
+  private final TabletKey key;
+  private final @Nullable Move move;
+
+  RepairNodeView(RepairContext context, TabletKey key, @Nullable Move move) {
+    this.context = context;
+    this.key = key;
+    this.move = move;
+  }
+
+  @Override
+  public boolean isAlive(long nodeId) {
+    return context.nodes().isAlive(nodeId);
+  }
+
+  @Override
+  public boolean hasRefused(long nodeId) {
+    return refusingNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean hasRestaged(Replica replica) {
+    return restagedReplicaIds.contains(replica.id());
+  }
+
+  @Override
+  public boolean isExpired(long nodeId) {
+    return context.nodes().isExpired(nodeId);
+  }
+
+  @Override
+  public boolean isDraining(long nodeId) {
+    return context.nodes().isDraining(nodeId) || (move != null && move.sourceNodeId() == nodeId);
+  }
+
+  @Override
+  public boolean hasExceededFailureTimeout(Replica replica) {
+    Duration gracePeriod = context.masterContext().getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+    return failedNodeIds.contains(replica.nodeId())
+        && context
+            .failures()
+            .hasFailedFor(
+                key,
+                replica.nodeId(),
+                replica.isVoting()
+                    ? gracePeriod
+                    : Comparators.min(gracePeriod, NEW_REPLICA_GRACE_PERIOD));
+  }
+
+  @Override
+  public boolean isOutdated(Replica replica) {
+    return context.outdatedReplicas().isOutdated(key, replica);
+  }
+
+  @Override
+  public boolean tryDelayPromotion(Replica replica) {
+    return context.promotionDelays().tryDelayPromotion(replica);
+  }
+
+  @Override
+  public boolean wasQuarantinedAsCorrupt(Replica replica) {
+    return context.divergence().wasQuarantinedAsCorrupt(replica);
+  }
+
+  @Override
+  public boolean hasNodeBelowWatermark(long nodeId, Tablet tablet) {
+    ReplicaPlacer placer = context.placer();
+    // Rebalancing chooses such a destination only if no emptier node can take the replica.
+    boolean isPlanned = move != null && move.destination().getId() == nodeId && !hasRefused(nodeId);
+    return placer.isAboveWatermark(nodeId)
+        && !isPlanned
+        && placer
+            .chooseNode(tablet, /* sizeBytes= */ 0, this::isDraining, this::hasFailedEarlier)
+            .filter(node -> !placer.isAboveWatermark(node.getId()))
+            .isPresent();
+  }
+
+  @Override
+  public Optional<StorageNode> chooseNode(Tablet tablet, long sizeBytes) {
+    ReplicaPlacer placer = context.placer();
+    return move == null
+        ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
+        : Optional.of(move.destination())
+            .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
+            .filter(node -> placer.admitMove(move.sourceNodeId(), node, sizeBytes));
+  }
+
+  @Override
+  public Optional<Replica> chooseSource(Replica destination, List<Replica> sources) {
+    return sources.stream()
+        .max(
+            Comparator.comparingLong(
+                source ->
+                    context
+                        .failures()
+                        .getNanosSinceFailedClone(source.nodeId(), destination.nodeId())));
+  }
+
+  private boolean hasFailedEarlier(long nodeId) {
+    return context.failures().hasFailedFor(key, nodeId, Duration.ZERO);
+  }
+
+}

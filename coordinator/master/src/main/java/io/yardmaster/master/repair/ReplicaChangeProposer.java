@@ -1,0 +1,268 @@
+package io.yardmaster.master.repair;
+
+import java.util.OptionalLong;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.master.context.CommitGate;
+import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.master.member.NodeCommands;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.repair.RepairStep.Add;
+import io.yardmaster.master.repair.RepairStep.Clone;
+import io.yardmaster.master.repair.RepairStep.Create;
+import io.yardmaster.master.repair.RepairStep.Demote;
+import io.yardmaster.master.repair.RepairStep.DropRetired;
+import io.yardmaster.master.repair.RepairStep.Finish;
+import io.yardmaster.master.repair.RepairStep.Promote;
+import io.yardmaster.master.repair.RepairStep.Publish;
+import io.yardmaster.master.repair.RepairStep.Quarantine;
+import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.Restage;
+import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.protocol.CloneReplicaRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Schema;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.protocol.TransactionVersions;
+import io.yardmaster.protocol.WriteRowsRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Journals the replica changes of one {@link TabletRepair}. Replay accepts a change only with
+ * evidence at the visible version (S9), which continuous loads outdate. So a refused change first
+ * waits for the replies to publishes, then observes again, and last pauses the table's commits.
+ */
+final class ReplicaChangeProposer {
+  private static final int MAX_REFUSAL_COUNT = 3;
+
+  /** For one observation. A replica that confirms no current version in this time has a gap. */
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofMillis(500);
+
+  private final RepairContext context;
+  private final MasterContext masterContext;
+  private final TabletRepair repair;
+  private final boolean mayPauseCommits;
+  private PublishWatcher.@Nullable Watch publishes;
+
+  /** Not null while a refused change waits for the next reply to a publish. */
+  private @Nullable Runnable publishListener;
+
+  private OptionalLong firstWaitNanos = OptionalLong.empty();
+  private Runnable pauseRelease = () -> {};
+  private boolean hasRequestedPause;
+  private boolean awaitsPause;
+  private int refusalCount;
+
+  ReplicaChangeProposer(RepairContext context, TabletRepair repair, boolean mayPauseCommits) {
+    this.context = context;
+    this.repair = repair;
+    this.mayPauseCommits = mayPauseCommits;
+    masterContext = context.masterContext();
+  }
+
+  boolean isWaiting() {
+    return awaitsPause || publishListener != null;
+  }
+
+  boolean hasRequestedPause() {
+    return hasRequestedPause;
+  }
+
+  /** Discards earlier replies, which may be from a node's process before its restart (S3). */
+  void beginObservation(Tablet tablet) {
+    stopWatch();
+    firstWaitNanos = OptionalLong.empty();
+    publishes =
+        context
+            .publishes()
+            .startWatch(
+                tablet,
+                () -> {
+                  if (publishListener != null) {
+                    publishListener.run();
+                  }
+                });
+  }
+
+  /** Adds the evidence to {@code change}, and continues the repair once it is decided. */
+  void proposeChange(RepairPlanner planner, ReplicaChange.Builder change, Runnable onAccepted) {
+    addEvidence(planner, change);
+    // A pre-committed load can block a removal for days, which must not fill the journal.
+    if (!JournalReplay.isAcceptable(masterContext.getTransactionStore(), change.build())) {
+      continueAfterRefusal(planner, change);
+      return;
+    }
+    Runnable onDecided = context.pins().addPendingChange();
+    journalChange(
+        planner.partition().tableId(),
+        change.build(),
+        outcome -> {
+          onDecided.run();
+          if (MasterContext.isAccepted(outcome)) {
+            releasePause();
+            onAccepted.run();
+            repair.observeReplicas();
+          } else {
+            continueAfterRefusal(planner, change);
+          }
+        });
+  }
+
+  /** Observes again during a pause of the table's commits. Returns false if none is allowed. */
+  boolean tryPauseCommits(long tableId) {
+    if (hasRequestedPause || !mayPauseCommits) {
+      return false;
+    }
+    hasRequestedPause = true;
+    awaitsPause = true;
+    context
+        .observationHolds()
+        .requestHold(
+            tableId,
+            release -> {
+              awaitsPause = false;
+              pauseRelease = release;
+              refusalCount = 0;
+              repair.observeReplicas();
+            });
+    return true;
+  }
+
+  void close() {
+    stopWatch();
+    releasePause();
+  }
+
+  private void addEvidence(RepairPlanner planner, ReplicaChange.Builder change) {
+    TabletObservation observation = planner.observation();
+    change
+        .setPartitionId(planner.partition().id())
+        .setBucket(observation.bucket())
+        .setObservedJournalIndex(observation.image().journalIndex());
+    for (Replica replica : planner.tablet().replicas()) {
+      long version = observation.getContiguousVersion(replica);
+      // A publish does not reveal corruption, so it only adds to an observation.
+      change.putContiguousVersions(
+          replica.id(),
+          version == 0 || publishes == null
+              ? version
+              : Math.max(version, publishes.getContiguousVersion(replica.id())));
+      observation
+          .findInfo(replica)
+          .filter(info -> info.getStagedTxnIdsCount() > 0)
+          .ifPresent(
+              info ->
+                  change
+                      .addStagedRowsetsBuilder()
+                      .setReplicaId(replica.id())
+                      .addAllTxnIds(info.getStagedTxnIdsList()));
+    }
+  }
+
+  /** Most refusals only mean that a load has overtaken the observation. */
+  private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
+    boolean isStale = isObservationStale(planner, change);
+    if (isStale && !hasRequestedPause && tryAwaitPublish(planner)) {
+      return;
+    }
+    if (++refusalCount < MAX_REFUSAL_COUNT) {
+      repair.refreshObservation(planner);
+    } else if (!isStale || !tryPauseCommits(planner.partition().tableId())) {
+      repair.finish(TabletRepair.Result.RETRY_LATER);
+    }
+  }
+
+  /** Plans again after the next reply to a publish. Returns false after {@link #PUBLISH_TIMEOUT}. */
+  private boolean tryAwaitPublish(RepairPlanner planner) {
+    long nowNanos = masterContext.nanoTime();
+    firstWaitNanos = OptionalLong.of(firstWaitNanos.orElse(nowNanos));
+    Duration remainingTime = PUBLISH_TIMEOUT.minusNanos(nowNanos - firstWaitNanos.getAsLong());
+    if (!remainingTime.isPositive()) {
+      return false;
+    }
+    Runnable planAgain =
+        () -> {
+          publishListener = null;
+          repair.planStep(planner.tablet(), planner.observation());
+        };
+    EventLoop.Cancellable timer = masterContext.schedule(remainingTime, planAgain);
+    publishListener =
+        () -> {
+          timer.cancel();
+          planAgain.run();
+        };
+    return true;
+  }
+
+  /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
+  private boolean isObservationStale(RepairPlanner planner, ReplicaChange.Builder change) {
+    Partition partition = masterContext.getImage().partitions().get(change.getPartitionId());
+    long targetVersion = planner.targetVersion();
+    ReplicaChange.Builder current = change.clone();
+    change
+        .getContiguousVersionsMap()
+        .forEach(
+            (replicaId, version) ->
+                current.putContiguousVersions(
+                    replicaId, version >= targetVersion ? Long.MAX_VALUE : version));
+    return partition != null
+        && partition.getCommittedTabletVersion(change.getBucket()) > targetVersion
+        && JournalReplay.isAcceptable(masterContext.getTransactionStore(), current.build());
+  }
+
+  private void journalChange(long tableId, ReplicaChange change, Consumer<Outcome> callback) {
+    masterContext
+        .getCommitGate()
+        .acquireHold(
+            new CommitGate.HoldRequest(
+                CommitGate.Reason.REPLICA_CHANGE, Set.of(tableId), /* lease= */ null),
+            hold ->
+                masterContext.propose(
+                    JournalRecord.newBuilder().setReplicaChange(change),
+                    outcome -> {
+                      hold.release();
+                      callback.accept(outcome);
+                    }));
+  }
+
+  private void stopWatch() {
+    if (publishes != null) {
+      publishes.stop();
+    }
+  }
+
+  private void releasePause() {
+    Runnable release = pauseRelease;
+    pauseRelease = () -> {};
+    release.run();
+  }
+}
