@@ -1,9 +1,8 @@
 package io.yardmaster.cluster;
 
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.cluster.proto.ScannedRows;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.ScannedRows;
 import io.yardmaster.cluster.topology.NodeProber;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
@@ -12,6 +11,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.yardmaster.metadata;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import com.google.common.primitives.Longs;
 import io.yardmaster.metadata.proto.ReplicaState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -285,7 +285,9 @@ final class HeatPlanner {
   /** Counts {@code move} as finished, unless the image shows that already. */
   private void applyMove(Move move) {
     movingTablets.add(move.tablet());
-    movesByPartitionId.computeIfAbsent(move.tablet().partitionId(), _ -> new ArrayList<>()).add(move);
+    movesByPartitionId
+        .computeIfAbsent(move.tablet().partitionId(), _ -> new ArrayList<>())
+        .add(move);
     Partition partition = cluster.image().partitions().get(move.tablet().partitionId());
     if (partition != null
         && partition.layout().findSlot(move.tablet().bucket(), move.sourceNodeId()) >= 0) {
@@ -300,7 +302,9 @@ final class HeatPlanner {
     Map<Long, NodeShare> shares = new LinkedHashMap<>();
     TabletLayout layout = partition.layout();
     for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
-      for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      for (int slot = layout.getFirstReplicaIndex(bucket);
+          slot < layout.getEndSlot(bucket);
+          slot++) {
         if (layout.isVoting(slot) && nodeIds.contains(layout.getNodeId(slot))) {
           shares
               .computeIfAbsent(

@@ -38,7 +38,7 @@ public final class MasterSettings {
           "placement_group_size",
           8,
           1,
-          "Number of buckets of a partition that are placed on the same nodes. With a higher value, loads and scans call fewer nodes, but the partition's compaction is concentrated on them.");
+          "Highest number of buckets of a partition that are placed on the same nodes; a hot partition gets fewer. With a higher value, loads and scans call fewer nodes.");
   public static final Setting<Integer> PLACEMENT_PERIOD =
       Setting.ofInt(
           "placement_period",

@@ -26,9 +26,12 @@ public record HeatMap(
     NodeCapacities capacities,
     long writtenRowCount) {
   public static final HeatMap EMPTY =
-      new HeatMap(Map.of(), Map.of(), Map.of(), LongSet.of(), LongSet.of(), NodeCapacities.UNKNOWN, 0);
+      new HeatMap(
+          Map.of(), Map.of(), Map.of(), LongSet.of(), LongSet.of(), NodeCapacities.UNKNOWN, 0);
 
-  /** The nodes' default {@code node_compaction_rate}. It applies until a node has been saturated. */
+  /**
+   * The nodes' default {@code node_compaction_rate}. It applies until a node has been saturated.
+   */
   static final double DEFAULT_ROWSET_CAPACITY = 64;
 
   public Traffic getRates(long partitionId) {

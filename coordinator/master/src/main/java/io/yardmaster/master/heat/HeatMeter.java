@@ -1,12 +1,12 @@
 package io.yardmaster.master.heat;
 
-import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

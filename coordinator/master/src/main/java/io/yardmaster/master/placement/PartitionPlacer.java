@@ -1,44 +1,26 @@
 package io.yardmaster.master.placement;
 
-import java.util.function.LongToIntFunction;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
-import io.yardmaster.master.heat.NodeLoads;
-import io.yardmaster.master.heat.HeatMap;
-import io.yardmaster.master.heat.HeatMonitor;
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
-import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.heat.HeatMap;
+import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StorageNode;
-import io.yardmaster.protocol.Status;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the nodes of the partitions that one command adds to a table.

@@ -1,21 +1,17 @@
 package io.yardmaster.master.placement;
 
-import io.yardmaster.master.heat.HeatMonitor;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.protocol.Status;
@@ -23,7 +19,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any.
- */
+/** Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any. */
 public final class ReplicaPlacer {
   /** Longer than a placement takes to reach the image. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(1);

@@ -1,19 +1,15 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.LongToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
- * One measure of the stored data on each node, and what its imbalance costs. The cost is zero within a tolerated
- * range and grows quadratically outside it.
+ * One measure of the stored data on each node, and what its imbalance costs. The cost is zero
+ * within a tolerated range and grows quadratically outside it.
  */
 final class NodeUtilization {
   private static final double REPLICA_COUNT_TOLERANCE = 0.05;
@@ -31,9 +27,7 @@ final class NodeUtilization {
   private double weight;
 
   private NodeUtilization(
-      MetadataImage image,
-      List<StorageNode> nodes,
-      ToDoubleFunction<Partition> getReplicaLoad) {
+      MetadataImage image, List<StorageNode> nodes, ToDoubleFunction<Partition> getReplicaLoad) {
     this.getReplicaLoad = getReplicaLoad;
     for (Partition partition : image.partitions().values()) {
       double replicaLoad = getReplicaLoad.applyAsDouble(partition);
@@ -47,8 +41,7 @@ final class NodeUtilization {
   }
 
   static NodeUtilization ofReplicaCounts(MetadataImage image, List<StorageNode> nodes) {
-    return new NodeUtilization(image, nodes, _ -> 1)
-        .tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
+    return new NodeUtilization(image, nodes, _ -> 1).tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
   }
 
   /** Loaded rows stand in for size. */
@@ -85,8 +78,7 @@ final class NodeUtilization {
   }
 
   private double getLevelChange(Partition partition, int replicaCount) {
-    return getReplicaLoad.applyAsDouble(partition)
-        * replicaCount;
+    return getReplicaLoad.applyAsDouble(partition) * replicaCount;
   }
 
   private double getCost(double level) {

@@ -1,9 +1,8 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.heat.HeatMonitor;
-import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
@@ -142,9 +141,7 @@ public final class PlacementScanner {
         misplacedTablets,
         underReplicatedCount,
         ReplicaPlacer.countReplicas(image),
-        rebalancerView
-            .map(view -> Rebalancer.planMoves(view, copyBudget, seed))
-            .orElse(List.of()));
+        rebalancerView.map(view -> Rebalancer.planMoves(view, copyBudget, seed)).orElse(List.of()));
   }
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {

@@ -1,9 +1,8 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.cluster.proto.MoveReason;
-import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.master.heat.HeatMap;
-import io.yardmaster.master.compaction.NodeCapacities;
+import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
@@ -11,11 +10,9 @@ import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Plans one round of moves for the stored data. Each move lowers one cost that sums, in descending
- * order of weight, shared hosts and racks, full disks and uneven storage. So no move undoes another,
- * and the rounds end. A move that evens out only rows is optional, and must fit the {@link
+ * order of weight, shared hosts and racks, full disks and uneven storage. So no move undoes
+ * another, and the rounds end. A move that evens out only rows is optional, and must fit the {@link
  * CopyBudget}. No move for even storage takes a node past the target of {@link NodeLoads}, so heat
  * does not move it back. Safe off the event loop.
  */
@@ -45,6 +42,9 @@ final class Rebalancer {
 
   private static final double SHARING_COST = 1e9;
   private static final double FULL_DISK_COST = 1e6;
+
+  /** Moving a smaller group would barely change the sizes of its nodes. */
+  private static final double MIN_OPTIONAL_ROW_COUNT = 100_000;
 
   /** Above the rounding error of the costs. */
   private static final double MIN_GAIN = 1e-9;
@@ -169,13 +169,17 @@ final class Rebalancer {
                         || !cluster.saturatedNodeIds().contains(candidate.destination().getId()))
             .sorted(
                 Comparator.comparingDouble(Candidate::costChange)
-                    .thenComparingDouble(candidate -> loads.getLoad(candidate.destination().getId())))
+                    .thenComparingDouble(
+                        candidate -> loads.getLoad(candidate.destination().getId())))
             .toList();
     Optional<Candidate> best =
         candidates.stream()
             .findFirst()
             .filter(
-                candidate -> candidate.isRequired() || budget.tryConsumeRows(group.getRowCount()))
+                candidate ->
+                    candidate.isRequired()
+                        || (group.getRowCount() >= MIN_OPTIONAL_ROW_COUNT
+                            && budget.tryConsumeRows(group.getRowCount())))
             .or(() -> candidates.stream().filter(Candidate::isRequired).findFirst());
     best.ifPresent(candidate -> addMoves(group, candidate));
     return best.isPresent();

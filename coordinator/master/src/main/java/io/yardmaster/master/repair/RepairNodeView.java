@@ -1,58 +1,18 @@
 package io.yardmaster.master.repair;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
-import io.yardmaster.master.context.CommitGate;
-import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
-import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.repair.RepairStep.Add;
-import io.yardmaster.master.repair.RepairStep.Clone;
-import io.yardmaster.master.repair.RepairStep.Create;
-import io.yardmaster.master.repair.RepairStep.Demote;
-import io.yardmaster.master.repair.RepairStep.DropRetired;
-import io.yardmaster.master.repair.RepairStep.Finish;
-import io.yardmaster.master.repair.RepairStep.Promote;
-import io.yardmaster.master.repair.RepairStep.Publish;
-import io.yardmaster.master.repair.RepairStep.Quarantine;
-import io.yardmaster.master.repair.RepairStep.Remove;
-import io.yardmaster.master.repair.RepairStep.Restage;
-import io.yardmaster.master.repair.RepairStep.RetryLater;
-import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
-import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
-import io.yardmaster.metadata.UnfinishedWrite;
-import io.yardmaster.metadata.proto.JournalRecord;
-import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.StorageNode;
-import io.yardmaster.metadata.replay.JournalReplay;
-import io.yardmaster.protocol.CloneReplicaRequest;
-import io.yardmaster.protocol.GetReplicasRequest;
-import io.yardmaster.protocol.ReplicaInfo;
-import io.yardmaster.protocol.Reply;
-import io.yardmaster.protocol.Schema;
-import io.yardmaster.protocol.Status;
-import io.yardmaster.protocol.TransactionVersions;
-import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The nodes as one {@link TabletRepair} has experienced them, and as its move wants them. */
 final class RepairNodeView implements RepairPlanner.NodeView {
@@ -103,7 +63,8 @@ final class RepairNodeView implements RepairPlanner.NodeView {
 
   @Override
   public boolean hasExceededFailureTimeout(Replica replica) {
-    Duration gracePeriod = context.masterContext().getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+    Duration gracePeriod =
+        context.masterContext().getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
     return failedNodeIds.contains(replica.nodeId())
         && context
             .failures()
@@ -167,5 +128,4 @@ final class RepairNodeView implements RepairPlanner.NodeView {
   private boolean hasFailedEarlier(long nodeId) {
     return context.failures().hasFailedFor(key, nodeId, Duration.ZERO);
   }
-
 }

@@ -1,6 +1,5 @@
 package io.yardmaster.master.repair;
 
-import java.util.stream.IntStream;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.RepairStep.Add;
@@ -33,6 +32,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

@@ -2,14 +2,10 @@ package io.yardmaster.master.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import io.yardmaster.cluster.proto.PartitionMove;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import java.util.Collection;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
+import io.yardmaster.cluster.proto.PartitionMove;
 import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.master.context.MasterContext;
@@ -24,9 +20,11 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.protocol.ReplicaResult;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,7 +35,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +196,10 @@ public final class RepairScheduler {
             Ints.max(
                 underReplicatedCount,
                 degradedTabletCount,
-                waitingCount + runningRepairs.size() + queuedHeatMoves.size() + queuedStorageMoves.size()))
+                waitingCount
+                    + runningRepairs.size()
+                    + queuedHeatMoves.size()
+                    + queuedStorageMoves.size()))
         .setRunningCloneCount(context.cloneLimiter().getRunningCount())
         .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
         .build();

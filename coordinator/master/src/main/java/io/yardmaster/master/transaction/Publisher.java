@@ -1,10 +1,10 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.heat.HeatMonitor;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;

@@ -3,9 +3,9 @@ package io.yardmaster.master.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.yardmaster.master.heat.Traffic;
-import io.yardmaster.master.heat.HeatMap;
 import io.yardmaster.master.compaction.NodeCapacities;
+import io.yardmaster.master.heat.HeatMap;
+import io.yardmaster.master.heat.Traffic;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -20,7 +20,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -73,10 +72,22 @@ class RebalancerTest {
   }
 
   @Test
+  void movesNoSmallPartitionToEvenOutRows() {
+    MetadataImage image =
+        loadRows(
+            createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4),
+            partitionId -> partitionId == 1 ? 50_000_000 : 1_000);
+
+    assertThat(planMoves(image, 6, HeatMap.EMPTY))
+        .allMatch(move -> move.tablet().partitionId() == 1);
+  }
+
+  @Test
   void fillsNewNodesWithHotPartitionsOnlyUpToTargetLoad() {
     MetadataImage image = createImage(6, 60, _ -> 1);
     // Each group has a load of 0.2, and the target is 0.275.
-    HeatMap heat = createHeat(Map.of(1L, 3.2, 2L, 3.2), LongSet.of(LongStream.rangeClosed(3, 60).toArray()));
+    HeatMap heat =
+        createHeat(Map.of(1L, 3.2, 2L, 3.2), LongSet.of(LongStream.rangeClosed(3, 60).toArray()));
 
     MetadataImage balanced = rebalance(image, 6, heat);
 

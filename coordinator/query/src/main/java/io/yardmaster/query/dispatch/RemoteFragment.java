@@ -2,10 +2,10 @@ package io.yardmaster.query.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.yardmaster.cluster.topology.ScanStatistics;
 import com.google.common.base.Throwables;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.cluster.topology.NodeHealth;
+import io.yardmaster.cluster.topology.ScanStatistics;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.CancelQueryRequest;

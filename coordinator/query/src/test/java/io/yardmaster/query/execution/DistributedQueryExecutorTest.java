@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.cluster.proto.ScannedRows;
+import io.yardmaster.cluster.topology.ScanStatistics;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.OperatorStatistics;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
@@ -28,8 +31,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,6 +225,43 @@ class DistributedQueryExecutorTest {
 
     assertThat(fixture.getCount("yardmaster.query.scan.hedges")).isEqualTo(2);
     assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime())).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void avoidsNodeWhileItsCallsWaitAndThenReturnsToIt() {
+    ScanStatistics statistics = fixture.topology.getScanStatistics();
+    statistics.recordWait(2, Duration.ofMillis(1).toNanos());
+    statistics.recordWait(1, Duration.ofMillis(200).toNanos());
+
+    Set<Long> nodeIdsWhileWaiting = listScannedNodeIds();
+    fixture.advanceClock(Duration.ofSeconds(10));
+
+    assertThat(nodeIdsWhileWaiting).doesNotContain(1L);
+    assertThat(listScannedNodeIds()).contains(1L);
+  }
+
+  @Test
+  void countsScannedRowsOfEachPartitionOnce() {
+    fixture.nodes.setCostFunction(
+        _ -> OperatorStatistics.newBuilder().setScannedRowCount(60_000).build());
+
+    fixture.runQuery(
+        scanTable(events, compareColumn(DAY, "equal", 3), compareColumn(ID, "equal", 7)));
+
+    ScanStatistics statistics = fixture.topology.getScanStatistics();
+    assertThat(statistics.pollScannedRows())
+        .extracting(ScannedRows::getRowCount)
+        .containsExactly(60_000L);
+    assertThat(statistics.pollScannedRows()).isEmpty();
+  }
+
+  private Set<Long> listScannedNodeIds() {
+    for (int index = 0; index < 20; index++) {
+      assertCorrectResult(fixture, scanTable(events));
+    }
+    return fixture.nodes.takeExecuteRequests().stream()
+        .map(request -> request.getNodeId())
+        .collect(Collectors.toSet());
   }
 
   @Test

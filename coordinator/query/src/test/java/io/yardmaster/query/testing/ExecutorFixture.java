@@ -46,7 +46,7 @@ public final class ExecutorFixture {
   public final Admission admission;
   public final QueryExecutor executor;
   private final TestWarehouse warehouse;
-  private final ClusterTopology topology;
+  public final ClusterTopology topology;
   private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
   private final List<Thread> readerThreads = new ArrayList<>();
 

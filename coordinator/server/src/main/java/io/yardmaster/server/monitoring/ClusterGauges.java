@@ -1,6 +1,5 @@
 package io.yardmaster.server.monitoring;
 
-import java.util.DoubleSummaryStatistics;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.NodeStatus;
@@ -8,6 +7,7 @@ import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.DoubleSummaryStatistics;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

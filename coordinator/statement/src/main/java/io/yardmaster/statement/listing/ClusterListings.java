@@ -1,22 +1,19 @@
 package io.yardmaster.statement.listing;
 
-import com.google.common.collect.Streams;
-import java.util.Optional;
-import java.util.Locale;
-import java.util.HashMap;
-import io.yardmaster.cluster.proto.PartitionMove;
-import io.yardmaster.cluster.proto.PartitionHeat;
-import io.yardmaster.cluster.proto.ClusterStatus;
-import io.yardmaster.cluster.proto.HeatStatus;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.MetadataDigester;
+import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.HeatStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.cluster.proto.PartitionHeat;
+import io.yardmaster.cluster.proto.PartitionMove;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -44,8 +41,11 @@ import io.yardmaster.statement.definition.TablePrinter;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Tables;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,7 +93,8 @@ public final class ClusterListings {
         Maps.uniqueIndex(health.getStatus().getNodesList(), NodeStatus::getNodeId);
     HeatStatus heat = health.getStatus().getHeat();
     Map<Long, Float> loads = new HashMap<>();
-    Streams.forEachPair(heat.getNodeIdsList().stream(), heat.getNodeLoadsList().stream(), loads::put);
+    Streams.forEachPair(
+        heat.getNodeIdsList().stream(), heat.getNodeLoadsList().stream(), loads::put);
     record Row(StorageNode node, NodeStatus status) {}
     return new Listing<Row>()
         .addInteger("BackendId", row -> row.node().getId())
@@ -193,11 +194,19 @@ public final class ClusterListings {
         .addInteger("ReplicationNum", partition -> partition.layout().getReplicationFactor())
         .addInteger("LoadedRowCount", partition -> partition.statistics().loadedRowCount())
         .addInteger("BackendCount", partition -> partition.layout().listNodeIds().size())
-        .addText("Load", partition -> findHeat.apply(partition).map(heat -> formatRate(heat.getLoad())).orElse(null))
-        .addText("Traffic", partition -> findHeat.apply(partition).map(ClusterListings::formatTraffic).orElse(null))
+        .addText(
+            "Load",
+            partition ->
+                findHeat.apply(partition).map(heat -> formatRate(heat.getLoad())).orElse(null))
+        .addText(
+            "Traffic",
+            partition -> findHeat.apply(partition).map(ClusterListings::formatTraffic).orElse(null))
         .addText(
             "LastMoveReason",
-            partition -> Optional.ofNullable(moves.get(partition.id())).map(PartitionMove::getReason).orElse(null))
+            partition ->
+                Optional.ofNullable(moves.get(partition.id()))
+                    .map(PartitionMove::getReason)
+                    .orElse(null))
         .build(Tables.getPartitions(context.getImage(), table, List.of())::stream);
   }
 

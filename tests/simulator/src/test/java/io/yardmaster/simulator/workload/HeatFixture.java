@@ -61,7 +61,9 @@ abstract class HeatFixture extends ScriptedFixture {
       String address = cluster.startNewNode();
       nodes.addAddresses(address);
       for (CoordinatorHost coordinator : cluster.getCoordinators()) {
-        cluster.getNetwork().delayLink(new Network.Link(address, coordinator.getAddress()), replyDelay);
+        cluster
+            .getNetwork()
+            .delayLink(new Network.Link(address, coordinator.getAddress()), replyDelay);
       }
     }
     executeCommand(Command.newBuilder().setAddNodes(nodes));
@@ -102,7 +104,8 @@ abstract class HeatFixture extends ScriptedFixture {
             assertThat(
                     cluster
                         .findContents(
-                            getPartition(name, 0), getTable(name).toStorageSchema().getColumnsList())
+                            getPartition(name, 0),
+                            getTable(name).toStorageSchema().getColumnsList())
                         .orElseThrow())
                 .hasSize(Math.toIntExact(rowCount)));
   }

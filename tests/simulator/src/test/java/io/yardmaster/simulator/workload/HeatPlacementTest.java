@@ -36,7 +36,9 @@ class HeatPlacementTest extends HeatFixture {
     assertAllLoadsAreVisible();
   }
 
-  /** Without idle tables, the balancer of replica counts can move only hot and upcoming replicas. */
+  /**
+   * Without idle tables, the balancer of replica counts can move only hot and upcoming replicas.
+   */
   @Test
   void stopsMovingUnderSteadyLoads() {
     addNodes(NODE_COUNT, Duration.ZERO);
