@@ -136,7 +136,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
                     && MinimumFeatureLevel.isReached(metadata.getImage()));
     prober.reportReachability(request);
     request.setAlert(describeAlerts());
-    List<ScannedRows> scans = topology.getScanStatistics().pollScannedRows();
+    List<ScannedRows> scans = topology.getScanMeter().pollScannedRows();
     if (metadata.getImage().supports(Feature.PARTITION_HEAT)) {
       request.addAllScans(scans);
     }

@@ -30,7 +30,7 @@ public final class ClusterTopology implements Topology {
 
   private final Supplier<MetadataImage> imageSupplier;
   private final EventLoop clock;
-  private final ScanStatistics scanStatistics;
+  private final ScanMeter scanMeter;
 
   /** Copied on write, which is once for each added or dropped node. */
   private final AtomicReference<Long2ObjectMap<NodeState>> statesByNodeId =
@@ -43,7 +43,7 @@ public final class ClusterTopology implements Topology {
   public ClusterTopology(Supplier<MetadataImage> imageSupplier, EventLoop clock) {
     this.imageSupplier = imageSupplier;
     this.clock = clock;
-    scanStatistics = new ScanStatistics(clock);
+    scanMeter = new ScanMeter(clock);
   }
 
   @Override
@@ -79,8 +79,8 @@ public final class ClusterTopology implements Topology {
   }
 
   @Override
-  public ScanStatistics getScanStatistics() {
-    return scanStatistics;
+  public ScanMeter getScanMeter() {
+    return scanMeter;
   }
 
   @Override
@@ -116,7 +116,7 @@ public final class ClusterTopology implements Topology {
 
   void removeDroppedNodes() {
     Set<Long> nodeIds = imageSupplier.get().nodes().keySet();
-    scanStatistics.retainNodes(nodeIds);
+    scanMeter.retainNodes(nodeIds);
     statesByNodeId.updateAndGet(
         states -> {
           if (nodeIds.containsAll(states.keySet())) {

@@ -24,7 +24,7 @@ public interface Topology {
   long getLatencyNanos(long nodeId);
 
   /** Returns the load of the nodes, as the scans of this coordinator have found it. */
-  ScanStatistics getScanStatistics();
+  ScanMeter getScanMeter();
 
   /** Returns the addresses of the nodes that answer the master, but not this coordinator. */
   List<String> getUnreachableAddresses();

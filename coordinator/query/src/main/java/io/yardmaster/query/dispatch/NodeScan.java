@@ -1,6 +1,6 @@
 package io.yardmaster.query.dispatch;
 
-import io.yardmaster.cluster.topology.ScanStatistics;
+import io.yardmaster.cluster.topology.ScanMeter;
 import io.yardmaster.protocol.ScanReplicas;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,13 +37,13 @@ public record NodeScan(long nodeId, List<TabletScan> tablets) {
   }
 
   /** Divides the fragment's {@code rowCount} among its partitions, by their sizes. */
-  void recordScannedRows(long rowCount, ScanStatistics statistics) {
+  void recordScannedRows(long rowCount, ScanMeter meter) {
     if (rowCount < MIN_RECORDED_ROW_COUNT) {
       return;
     }
     double storedRowCount = estimateStoredRows();
     for (NodeScan share : splitByPartition()) {
-      statistics.recordScannedRows(
+      meter.recordScannedRows(
           share.tablets.getFirst().getPartitionId(),
           Math.round(rowCount * share.estimateStoredRows() / storedRowCount));
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.cluster.topology.NodeHealth;
-import io.yardmaster.cluster.topology.ScanStatistics;
+import io.yardmaster.cluster.topology.ScanMeter;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.CancelQueryRequest;
@@ -230,7 +230,7 @@ final class RemoteFragment {
   private void call(Request.Builder request, Consumer<Page> pageHandler) {
     awaitingReply = true;
     callStartNanos = services.eventLoop().nanoTime();
-    Runnable onReply = services.topology().getScanStatistics().beginCall(scan.nodeId());
+    Runnable onReply = services.topology().getScanMeter().beginCall(scan.nodeId());
     var _ =
         services
             .storageClient()
@@ -280,12 +280,12 @@ final class RemoteFragment {
     }
     services.nodeSecondsCounter().increment(elapsedNanos / 1e9);
     services.scannedRowCounter().increment((double) scannedRowCount);
-    ScanStatistics statistics = services.topology().getScanStatistics();
-    scan.recordScannedRows(scannedRowCount, statistics);
+    ScanMeter meter = services.topology().getScanMeter();
+    scan.recordScannedRows(scannedRowCount, meter);
     // A later page has also waited for its reader, and a shuffle for other nodes.
     if (++replyCount == 1 && page.getLast() && !scan.tablets().isEmpty()) {
       long latencyNanos = services.eventLoop().nanoTime() - callStartNanos;
-      statistics.recordWait(scan.nodeId(), Math.max(1, latencyNanos - elapsedNanos));
+      meter.recordWait(scan.nodeId(), (double) Math.max(1, latencyNanos - elapsedNanos));
     }
   }
 

@@ -220,7 +220,7 @@ final class ReplicaSelector {
                     new Candidate(
                         topology.getHealth(nodeId),
                         context.getQueuePosition(nodeId),
-                        topology.getScanStatistics().estimateWaitNanos(nodeId),
+                        topology.getScanMeter().estimateWaitNanos(nodeId),
                         random.nextInt()))
             .unassignedTabletCount++;
       }

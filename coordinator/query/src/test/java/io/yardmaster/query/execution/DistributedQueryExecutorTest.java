@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.cluster.proto.ScannedRows;
-import io.yardmaster.cluster.topology.ScanStatistics;
+import io.yardmaster.cluster.topology.ScanMeter;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
@@ -229,9 +229,9 @@ class DistributedQueryExecutorTest {
 
   @Test
   void avoidsNodeWhileItsCallsWaitAndThenReturnsToIt() {
-    ScanStatistics statistics = fixture.topology.getScanStatistics();
-    statistics.recordWait(2, Duration.ofMillis(1).toNanos());
-    statistics.recordWait(1, Duration.ofMillis(200).toNanos());
+    ScanMeter meter = fixture.topology.getScanMeter();
+    meter.recordWait(2, /* waitNanos= */ 1e6);
+    meter.recordWait(1, /* waitNanos= */ 200e6);
 
     Set<Long> nodeIdsWhileWaiting = listScannedNodeIds();
     fixture.advanceClock(Duration.ofSeconds(10));
@@ -248,11 +248,11 @@ class DistributedQueryExecutorTest {
     fixture.runQuery(
         scanTable(events, compareColumn(DAY, "equal", 3), compareColumn(ID, "equal", 7)));
 
-    ScanStatistics statistics = fixture.topology.getScanStatistics();
-    assertThat(statistics.pollScannedRows())
+    ScanMeter meter = fixture.topology.getScanMeter();
+    assertThat(meter.pollScannedRows())
         .extracting(ScannedRows::getRowCount)
         .containsExactly(60_000L);
-    assertThat(statistics.pollScannedRows()).isEmpty();
+    assertThat(meter.pollScannedRows()).isEmpty();
   }
 
   private Set<Long> listScannedNodeIds() {

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * What this coordinator's scans show: how long calls wait on each node, and which partitions they
  * read. Thread-safe. Concurrent samples may overwrite each other, which an average tolerates.
  */
-public final class ScanStatistics {
+public final class ScanMeter {
   private static final int AVERAGED_SAMPLE_COUNT = 4;
   private static final int AVERAGED_CLUSTER_SAMPLE_COUNT = 64;
 
@@ -33,7 +33,7 @@ public final class ScanStatistics {
   /** The wait that the nodes have in common: the network, and this coordinator's own queues. */
   private volatile double baselineWaitNanos;
 
-  ScanStatistics(EventLoop clock) {
+  ScanMeter(EventLoop clock) {
     this.clock = clock;
   }
 
@@ -45,7 +45,7 @@ public final class ScanStatistics {
   }
 
   /** Records how much longer than its operators' own time a fragment has taken. */
-  public void recordWait(long nodeId, long waitNanos) {
+  public void recordWait(long nodeId, double waitNanos) {
     NodeState state = getOrCreateState(nodeId);
     double mean = getMeanWaitNanos(state);
     state.meanWaitNanos = mean + (waitNanos - mean) / AVERAGED_SAMPLE_COUNT;
@@ -74,7 +74,7 @@ public final class ScanStatistics {
   /** Returns the rows that were scanned since the previous call. */
   public List<ScannedRows> pollScannedRows() {
     List<ScannedRows> scans = new ArrayList<>();
-    for (Long partitionId : rowCountsByPartitionId.keySet()) {
+    for (Long partitionId : List.copyOf(rowCountsByPartitionId.keySet())) {
       Long rowCount = rowCountsByPartitionId.remove(partitionId);
       if (rowCount != null) {
         scans.add(
