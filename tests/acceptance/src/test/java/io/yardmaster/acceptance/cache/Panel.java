@@ -25,7 +25,7 @@ record Panel(String template) {
               .omitEmptyStrings()
               .withKeyValueSeparator(" := ")
               .split(
-"""
+                  """
                   query := {grouped}|{grouped}|{grouped}|{top}|{top}|{joined}|SELECT {measures} FROM {input}
                   input := #table t WHERE {filter}|#table t WHERE {filter} AND {filter}|#table t WHERE {window}|#table t WHERE {window} AND {filter}
                   grouped := SELECT {group}, {measures} FROM {input} GROUP BY 1\
@@ -88,7 +88,7 @@ record Panel(String template) {
                   before := <|<=
                   outer := {filter}|{window}|{window} AND {filter}|hub = ?hub AND seen > '?seen'|TRUE
                   exact := count(*)|count({column})|sum({number})|sum({number})|avg({number})|min({column})|max({column})|count(DISTINCT {column})|sum(ratio)
-"""));
+                  """));
 
   enum Kind {
     /** Reads one table, and possibly the small dimension. */
