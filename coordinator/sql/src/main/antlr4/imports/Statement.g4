@@ -8,6 +8,7 @@ standaloneIndex: indexDefinition EOF;
 writeStatement
   : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
   | createViewStatement | alterTableStatement | accountStatement | clusterStatement | jobStatement
+  | indexStatement
   ;
 
 readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
@@ -16,7 +17,7 @@ readStatement: explainStatement | describeStatement | showStatement | showTransa
 unsupportedStatement
   : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'HELP' | 'INSTALL'
   | 'LOAD' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
-  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNINSTALL' | 'UNSET' | 'INSERT' 'IGNORE' | 'BUILD' 'INDEX' | 'WARM' 'UP'
+  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNINSTALL' | 'UNSET' | 'INSERT' 'IGNORE' | 'WARM' 'UP'
   | 'SET' 'PROPERTY'
   | 'ADMIN' ('CANCEL' | 'CLEAN' | 'COMPACT' | 'COPY' | 'DIAGNOSE' | 'REBALANCE' | 'SET' | 'CHECK' 'TABLET')
   | ('CREATE' | 'DROP' | 'ALTER')
@@ -27,7 +28,7 @@ unsupportedStatement
 unsupportedObject
   : 'ANALYZE' | 'BACKUP' | 'BROKER' | 'DELETE' | 'ENCRYPTKEY' | 'ENCRYPTKEYS' | 'EXPORT' | 'FILE' | 'FUNCTIONS' | 'JOB'
   | 'PROC' | 'PROPERTY' | 'REPOSITORY' | 'REPOSITORIES' | 'RESOURCE' | 'RESOURCES' | 'RESTORE' | 'SNAPSHOT'
-  | 'SQL_BLOCK_RULE' | 'TRASH' | 'ROUTINE'? 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'BUILD' 'INDEX' | 'SYNC' 'JOB'
+  | 'SQL_BLOCK_RULE' | 'TRASH' | 'ROUTINE'? 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'SYNC' 'JOB'
   | ('ROW' | 'STORAGE') 'POLICY' | 'STORAGE' ('VAULT' | 'VAULTS') | 'WORKLOAD' ('GROUP' | 'GROUPS' | 'POLICY')
   | ('TABLE' | 'COLUMN' | 'QUERY')? 'STATS' | ('FRONTEND' | 'BACKEND') 'CONFIG' | 'DATA' 'SKEW'
   | 'ALTER' 'TABLE' ('ROLLUP' | 'MATERIALIZED' 'VIEW')
@@ -215,6 +216,11 @@ alterTableStatement
   | 'DROP' 'INDEX' ifExists? index=identifier 'ON' qualifiedName
   ;
 
+indexStatement
+  : 'BUILD' 'INDEX' identifier 'ON' qualifiedName partitionSelection?
+  | cancel='CANCEL' 'BUILD' 'INDEX' 'ON' qualifiedName ('(' ids+=INTEGER_LITERAL (',' ids+=INTEGER_LITERAL)* ')')?
+  ;
+
 definitionChange
   : 'ADD' 'COLUMN' ( columnDefinition (first='FIRST' | 'AFTER' after=identifier)?
                    | '(' columnDefinition (',' columnDefinition)* ')')           #addColumns
@@ -308,6 +314,7 @@ catalogListing
   | 'CREATE' ('TABLE' | 'VIEW') qualifiedName                                    #showCreateTable
   | 'CREATE' ('DATABASE' | 'SCHEMA') ifNotExists? qualifiedName                  #showCreateDatabase
   | 'ALTER' 'TABLE' 'COLUMN' databaseClause?                                     #showSchemaChanges
+  | 'BUILD' 'INDEX' databaseClause?                                              #showIndexBuilds
   | 'DYNAMIC' 'PARTITION' 'TABLES' databaseClause?                               #showDynamicTables
   | 'CATALOG' 'RECYCLE' 'BIN'                                                    #showRecycleBin
   ;

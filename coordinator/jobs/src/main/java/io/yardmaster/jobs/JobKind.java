@@ -1,7 +1,9 @@
 package io.yardmaster.jobs;
 
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Job;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -22,6 +24,14 @@ public interface JobKind {
    */
   default Optional<Job> planNextJob(Optional<Job> previous, long nowMillis) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the jobs that {@code catalog} calls for, each with a name. The master creates one
+   * unless the last job of that name is unfinished, has failed or was cancelled.
+   */
+  default List<Job> listRequiredJobs(Catalog catalog) {
+    return List.of();
   }
 
   /** Returns the alert that the master raises for the kind's newest job, in any state. */

@@ -2,6 +2,7 @@ package io.yardmaster.jobs;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Iterables;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
@@ -9,6 +10,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.MetadataImage;
@@ -16,7 +18,9 @@ import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -43,6 +47,8 @@ final class JobScheduler {
   private long statusEpoch;
   private long epochStartNanos;
   private int pendingCommandCount;
+  private Catalog plannedCatalog = MetadataImage.EMPTY.catalog();
+  private List<Job> requiredJobs = List.of();
 
   JobScheduler(ClusterContext cluster, List<JobKind> kinds, JobStore store, EventLoop loop) {
     this.cluster = cluster;
@@ -68,6 +74,7 @@ final class JobScheduler {
             .collect(joining("; ")));
     if (isStatusComplete() && pendingCommandCount == 0) {
       kinds.forEach(kind -> createDueJob(kind, jobs, image));
+      createRequiredJobs(jobs, image);
       assignJobs(jobs, image);
       JobRetention.listExpiredJobIds(jobs).stream()
           .limit(MAX_COMMANDS_PER_ROUND)
@@ -97,6 +104,26 @@ final class JobScheduler {
           .map(job -> job.toBuilder().setKind(kind.getName()).setName("periodic").build())
           .ifPresent(job -> trackCommand(store.createJob(job, image)));
     }
+  }
+
+  private void createRequiredJobs(Collection<Job> jobs, MetadataImage image) {
+    if (!Equivalence.identity().equivalent(plannedCatalog, image.catalog())) {
+      plannedCatalog = image.catalog();
+      requiredJobs =
+          kinds.stream().flatMap(kind -> kind.listRequiredJobs(plannedCatalog).stream()).toList();
+    }
+    if (requiredJobs.isEmpty()) {
+      return;
+    }
+    Map<String, Job.State> lastStatesByName = new HashMap<>();
+    jobs.forEach(job -> lastStatesByName.put(job.getName(), job.getState()));
+    requiredJobs.stream()
+        .filter(
+            job ->
+                lastStatesByName.getOrDefault(job.getName(), Job.State.SUCCEEDED)
+                    == Job.State.SUCCEEDED)
+        .limit(MAX_COMMANDS_PER_ROUND)
+        .forEach(job -> trackCommand(store.createJob(job, image)));
   }
 
   /** The updates are unconditional, or a runner with short steps could never be replaced. */

@@ -28,7 +28,6 @@ import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.planner.QueryPlanner;
-import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
@@ -50,6 +49,7 @@ import io.yardmaster.server.monitoring.MonitoringRoutes;
 import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.index.IndexBuild;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
@@ -215,7 +215,7 @@ public final class Coordinator implements AutoCloseable {
     cluster
         .changes()
         .addListener(new PublishLatencyListener(admission.getScanConcurrencyLimiter()));
-    QueryExecutor executor =
+    DistributedQueryExecutor executor =
         new DistributedQueryExecutor(
             cluster,
             admission,
@@ -259,7 +259,9 @@ public final class Coordinator implements AutoCloseable {
         cluster,
         admission,
         jobLoop,
-        List.of(new ReplicaCheck(settings, jobLoop.currentTimeMillis())));
+        List.of(
+            new ReplicaCheck(settings, jobLoop.currentTimeMillis()),
+            new IndexBuild(loads.getTransactionContext(), executor, admission)));
 
     awaitWarmUp(cluster, sessions);
     ConnectionLimiter mysqlConnections =

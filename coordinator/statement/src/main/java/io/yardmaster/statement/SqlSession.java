@@ -64,7 +64,8 @@ public final class SqlSession implements AutoCloseable {
         context -> {
           StatementResult result = dispatcher.executeStatement(context, sink);
           recorder.recordStatement(context, result.rowCount(), null);
-          return result;
+          return new StatementResult(
+              result.rowCount(), result.info(), context.getWarnings().size());
         });
   }
 

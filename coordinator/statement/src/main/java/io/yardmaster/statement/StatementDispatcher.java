@@ -12,6 +12,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.InsertRows;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AccountStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
@@ -33,6 +34,7 @@ import io.yardmaster.statement.command.ClusterStatements;
 import io.yardmaster.statement.command.CreateViewStatement;
 import io.yardmaster.statement.command.JobStatements;
 import io.yardmaster.statement.diagnostics.Incidents;
+import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.read.ReadStatements;
 import io.yardmaster.statement.security.CredentialCodec;
@@ -73,7 +75,7 @@ final class StatementDispatcher {
     this.loads = loads;
     this.predicateBudget = predicateBudget;
     this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
-    this.readStatements = new ReadStatements(queries, sessions, incidents);
+    this.readStatements = new ReadStatements(parser, queries, sessions, incidents);
   }
 
   StatementResult executeStatement(StatementContext context, ResultSink sink) {
@@ -177,7 +179,8 @@ final class StatementDispatcher {
       case InsertStatementContext insert ->
           new InsertStatements(context, queries, loads).insertRows(insert);
       case CreateTableStatementContext create when create.query() != null ->
-          new InsertStatements(context, queries, loads).createTableAsSelect(create);
+          new InsertStatements(context, queries, loads)
+              .createTableAsSelect(create, new IndexStatements(context, parser));
       case UpdateStatementContext update ->
           new UpdateStatements(context, queries, loads).updateRows(update);
       case DeleteStatementContext delete ->
@@ -195,13 +198,16 @@ final class StatementDispatcher {
     switch (statement.getChild(0)) {
       case CatalogStatementContext catalog ->
           new CatalogStatements(context).executeStatement(catalog);
-      case CreateTableStatementContext create -> new CatalogStatements(context).createTable(create);
+      case CreateTableStatementContext create ->
+          new CatalogStatements(context).createTable(create, new IndexStatements(context, parser));
       case CreateViewStatementContext create ->
           new CreateViewStatement(context, queries).createView(create);
       case AlterTableStatementContext alter ->
           new AlterTableStatement(alter, context).applyChanges(parser);
       case AccountStatementContext account ->
           AccountStatements.executeStatement(account, context, credentialCodec);
+      case SqlParser.IndexStatementContext index ->
+          new IndexStatements(context, parser).executeStatement(index);
       case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }

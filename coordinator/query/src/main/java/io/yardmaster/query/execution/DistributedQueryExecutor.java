@@ -5,13 +5,17 @@ import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
@@ -20,9 +24,13 @@ import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.ResultCacheFactory;
+import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.FragmentTemplate;
+import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.dispatch.TabletReader;
 import io.yardmaster.query.keyed.KeyedSubplans;
+import io.yardmaster.query.lookup.IndexPlanner;
 import io.yardmaster.query.lookup.LookUpHistory;
 import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.DistributionLimits;
@@ -30,13 +38,17 @@ import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanPrinter;
 import io.yardmaster.query.plan.SizeFeedback;
+import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryMemory;
 import io.yardmaster.query.resource.QueryServices;
 import io.yardmaster.query.resource.ScanHistory;
 import io.yardmaster.rpc.StorageClient;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -97,6 +109,37 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             meterRegistry.counter("yardmaster.query.restarts"));
   }
 
+  /**
+   * Passes all rows of one tablet, at its visible version in {@code image}, to {@code consumer}.
+   */
+  public void readTablet(
+      MetadataImage image,
+      Partition partition,
+      int bucket,
+      List<Column> columns,
+      RequestControl control,
+      Consumer<Batch> consumer) {
+    var _ =
+        new TabletReader(services.shared().dispatcher())
+            .readRows(
+                new TabletReader.Request(
+                    List.of(new PartitionScan(partition, IntList.of(bucket), List.of())),
+                    columns,
+                    List.of(),
+                    OptionalLong.empty()),
+                new DispatchContext(
+                    image,
+                    services.clock().nanoTime() + control.getRemainingTime().toNanos(),
+                    /* memoryLimitBytes= */ 0,
+                    /* extraFragmentsAllowed= */ false,
+                    new ReplicaFailures()),
+                control,
+                batch -> {
+                  consumer.accept(batch);
+                  return true;
+                });
+  }
+
   @Override
   public QueryResult execute(LogicalPlan plan, MetadataImage image, QueryOptions options) {
     return new RunningQuery(services, plan, image, options);
@@ -116,7 +159,10 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         new KeyedSubplans(isHeavy ? null : services.resultCache(), image, services.pruner());
     return ImmutableList.copyOf(
         Iterables.concat(
-            lines, keyedSubplans.explainPlan(plan), LookUpPlanner.describeLookUps(plan, image)));
+            lines,
+            keyedSubplans.explainPlan(plan),
+            LookUpPlanner.describeLookUps(plan, image),
+            IndexPlanner.describeSeeks(plan, image, services.pruner())));
   }
 
   private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {

@@ -19,7 +19,9 @@ import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
+import io.yardmaster.query.dispatch.TabletReader;
 import io.yardmaster.query.keyed.KeyedSubplans;
+import io.yardmaster.query.lookup.IndexPlanner;
 import io.yardmaster.query.lookup.LookUpPlanner;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
@@ -56,6 +58,7 @@ final class RunningQuery implements QueryResult {
   private final LookUpInputs lookUpInputs;
   private final LookUpPlanner lookUps;
   private final KeyedSubplans keyedSubplans;
+  private final IndexPlanner indexes;
   private final PlanCost cost;
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
@@ -79,6 +82,13 @@ final class RunningQuery implements QueryResult {
             image,
             services.pruner());
     this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), this::tryReadInput);
+    this.indexes =
+        new IndexPlanner(
+            image,
+            services.pruner(),
+            services.lookUpHistory(),
+            options.resultCacheEnabled() && services.resultCache() != null,
+            this::tryReadEntries);
     this.lookUpInputs = new LookUpInputs(services.distributionLimits().maxBroadcastBytes());
   }
 
@@ -112,7 +122,8 @@ final class RunningQuery implements QueryResult {
             Iterables.concat(
                 attempt.describeExecution(),
                 keyedSubplans.describeExecution(),
-                lookUpInputs.describeExecution()));
+                lookUpInputs.describeExecution(),
+                indexes.describeExecution()));
   }
 
   @Override
@@ -151,7 +162,7 @@ final class RunningQuery implements QueryResult {
           control.awaitPermit(
               control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getPermitBytes()));
     }
-    LogicalPlan remainingPlan = keyedSubplans.substituteAnswers(plan, control);
+    LogicalPlan remainingPlan = indexes.rewritePlan(keyedSubplans.substituteAnswers(plan, control));
     try {
       runAttempts(
           lookUps.rewritePlan(remainingPlan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
@@ -162,6 +173,19 @@ final class RunningQuery implements QueryResult {
     }
     keyedSubplans.finishScans();
     return requireNonNull(attempt);
+  }
+
+  /** The table has every row, so a query outlives the loss of an index's replicas. */
+  private boolean tryReadEntries(TabletReader.Request request, Predicate<Batch> consumer) {
+    try {
+      return new TabletReader(services.shared().dispatcher())
+          .readRows(request, dispatchContext, control, consumer);
+    } catch (YardmasterException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Returns all rows of a join input, or null if the join must run as planned. */

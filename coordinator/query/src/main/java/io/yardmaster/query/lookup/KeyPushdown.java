@@ -85,16 +85,15 @@ final class KeyPushdown {
   private static LogicalPlan restrictScan(
       LogicalPlan.Scan scan, int column, Collection<Object> values) {
     DataType type = scan.columns().get(column).getType();
-    List<Expr> arguments = new ArrayList<>(values.size() + 1);
-    arguments.add(new Expr.ColumnReference(column, type));
-    for (Object value : values) {
-      // A value of a widened key may be outside the column's type, and then matches no row.
-      if (!(value instanceof Long number)
-          || (number >= Types.getMinLong(type) && number <= Types.getMaxLong(type))) {
-        arguments.add(new Expr.Constant(type, value));
-      }
-    }
-    int keyCount = arguments.size() - 1;
+    // A value of a widened key may be outside the column's type, and then matches no row.
+    List<Object> keys =
+        values.stream()
+            .filter(
+                value ->
+                    !(value instanceof Long number)
+                        || (number >= Types.getMinLong(type) && number <= Types.getMaxLong(type)))
+            .toList();
+    int keyCount = keys.size();
     if (keyCount == 0) {
       return new LogicalPlan.Values(scan.types(), List.of());
     }
@@ -102,12 +101,20 @@ final class KeyPushdown {
     if (scan.predicate() != null) {
       conjuncts.addAll(scan.predicate().getConjuncts());
     }
-    conjuncts.add(createCall(keyCount == 1 ? "equal" : "in", arguments.toArray(Expr[]::new)));
+    conjuncts.add(createMembership(column, type, keys));
     return new LogicalPlan.Scan(
         scan.tableId(),
         scan.partitionNames(),
         scan.columns(),
         createConjunction(conjuncts),
         Math.min(scan.estimatedRowCount(), keyCount * ROWS_PER_KEY));
+  }
+
+  /** Returns {@code column IN (values)}, for at least one value. */
+  static Expr createMembership(int column, DataType type, Collection<?> values) {
+    List<Expr> arguments = new ArrayList<>(values.size() + 1);
+    arguments.add(new Expr.ColumnReference(column, type));
+    values.forEach(value -> arguments.add(new Expr.Constant(type, value)));
+    return createCall(values.size() == 1 ? "equal" : "in", arguments.toArray(Expr[]::new));
   }
 }

@@ -16,7 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves logical scans against one image. */
-final class ScanPlanner {
+public final class ScanPlanner {
   private final MetadataImage image;
   private final ScanPruner pruner;
 
@@ -25,8 +25,9 @@ final class ScanPlanner {
     this.pruner = pruner;
   }
 
-  /** A scan that has nothing to read becomes an empty relation, and calls no node. */
-  Subplan planScan(LogicalPlan.Scan scan) {
+  /** Returns what {@code scan} reads in {@code image}. */
+  public static List<PartitionScan> selectPartitions(
+      LogicalPlan.Scan scan, MetadataImage image, ScanPruner pruner) {
     Table table = image.catalog().getTable(scan.tableId()).viewAreaOf(scan.partitionNames());
     List<Expr> conjuncts = scan.predicate() == null ? List.of() : scan.predicate().getConjuncts();
     List<PartitionScan> partitions =
@@ -41,6 +42,13 @@ final class ScanPlanner {
               .filter(partition -> namedIds.contains(partition.partition().id()))
               .toList();
     }
+    return partitions;
+  }
+
+  /** A scan that has nothing to read becomes an empty relation, and calls no node. */
+  Subplan planScan(LogicalPlan.Scan scan) {
+    Table table = image.catalog().getTable(scan.tableId()).viewAreaOf(scan.partitionNames());
+    List<PartitionScan> partitions = selectPartitions(scan, image, pruner);
     if (partitions.isEmpty()) {
       return Subplan.onCoordinator(
           new PhysicalPlan.Operation(new LogicalPlan.Values(scan.types(), List.of()), List.of()));

@@ -102,7 +102,7 @@ final class BucketPruner {
     };
   }
 
-  private static @Nullable List<Object> listValuesOfConjunction(List<Expr> conjuncts, int column) {
+  static @Nullable List<Object> listValuesOfConjunction(List<Expr> conjuncts, int column) {
     List<Object> shortest = null;
     for (Expr conjunct : conjuncts) {
       List<Object> values = listValues(conjunct, column);

@@ -5,9 +5,11 @@ import com.google.common.math.LongMath;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.sql.DeepRecursion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Finds the predicates by which nodes seek to a few rows (Q2). */
@@ -35,13 +37,7 @@ public final class KeySeeks {
             Math::min);
       }
     }
-    List<Integer> distributionIds = table.definition().getDistribution().getColumnIdsList();
-    int keyColumnCount = table.definition().getKeyColumnCount();
-    int requiredLength =
-        distributionIds.stream()
-            .mapToInt(id -> Math.min(keyColumnCount, table.getColumnIndex(id) + 1))
-            .max()
-            .orElse(keyColumnCount);
+    int requiredLength = getSelectivePrefixLength(table);
     long seekCount = 1;
     for (int index = 0; index < requiredLength; index++) {
       Integer valueCount = valueCountsByTableIndex.get(index);
@@ -51,5 +47,21 @@ public final class KeySeeks {
       seekCount = LongMath.saturatedMultiply(seekCount, valueCount);
     }
     return OptionalLong.of(seekCount);
+  }
+
+  /** Returns the number of key columns up to the last distribution column, or of all. */
+  public static int getSelectivePrefixLength(Table table) {
+    List<Integer> distributionIds = table.definition().getDistribution().getColumnIdsList();
+    int keyColumnCount = table.definition().getKeyColumnCount();
+    return distributionIds.stream()
+        .mapToInt(id -> Math.min(keyColumnCount, table.getColumnIndex(id) + 1))
+        .max()
+        .orElse(keyColumnCount);
+  }
+
+  /** Returns values that {@code column} must have for all {@code conjuncts} to hold, if any. */
+  public static Optional<List<Object>> findAllowedValues(List<Expr> conjuncts, int column) {
+    return DeepRecursion.runPass(
+        () -> Optional.ofNullable(BucketPruner.listValuesOfConjunction(conjuncts, column)));
   }
 }

@@ -2,6 +2,7 @@ package io.yardmaster.server.console;
 
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.Futures;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
@@ -69,7 +70,7 @@ record LabelHistory(
         status.getTxnId(),
         image.catalog().findTable(status.getTableId()).map(Table::name).orElse("(dropped)"),
         status.getTimeMillis(),
-        status.getPartitionsCount(),
+        Companions.removeSegmentWrites(status).getPartitionsCount(),
         status.getAbortReason(),
         attempts.getIncidentsCount() == 0
             ? null

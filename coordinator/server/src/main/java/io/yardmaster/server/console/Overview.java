@@ -9,6 +9,7 @@ import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -141,7 +142,9 @@ record Overview(
 
   private static List<TableRow> listTables(MetadataImage image, Topology topology) {
     Map<Long, List<Partition>> partitionsByTable =
-        image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
+        image.partitions().values().stream()
+            .filter(partition -> !Companions.isSegment(partition))
+            .collect(Collectors.groupingBy(Partition::tableId));
     List<TableRow> rows = new ArrayList<>();
     for (Database database : image.catalog().listDatabases()) {
       for (Table table : image.catalog().listTables(database)) {

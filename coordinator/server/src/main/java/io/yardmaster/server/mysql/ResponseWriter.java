@@ -215,7 +215,7 @@ final class ResponseWriter {
     WireFormat.writeLength(output, 0); // The last insert id.
     boolean hasStateChanges = stateChanges.length > 0;
     output.writeShortLE(hasStateChanges ? status | STATUS_SESSION_STATE_CHANGED : status);
-    output.writeShortLE(0); // No warnings.
+    output.writeShortLE(result.warningCount());
     if (hasStateChanges || !result.info().isEmpty()) {
       WireFormat.writeLengthEncoded(output, characterSet.encodeMetadata(result.info()));
     }

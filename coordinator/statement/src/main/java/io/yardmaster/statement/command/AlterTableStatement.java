@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AddPartitionsContext;
@@ -19,6 +20,7 @@ import io.yardmaster.sql.grammar.SqlParser.TableChangeContext;
 import io.yardmaster.sql.grammar.SqlParser.ToggleIndexesContext;
 import io.yardmaster.statement.definition.DefinitionEditor;
 import io.yardmaster.statement.definition.PartitionDecoder;
+import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
@@ -76,6 +78,9 @@ public final class AlterTableStatement {
           .getImage()
           .requireFinalCutOver("Adding a column with the current time as its default");
     }
+    IndexStatements indexes = new IndexStatements(context, parser);
+    TableDefinition definition =
+        indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
     context.executeCommand(
         Command.newBuilder()
             .addResolvedTables(name.toResolvedTable(table.id()))
@@ -83,7 +88,8 @@ public final class AlterTableStatement {
                 Command.AlterTable.newBuilder()
                     .setTableId(table.id())
                     .setExpectedDefinition(table.definition())
-                    .setDefinition(editor.getDefinition())));
+                    .setDefinition(definition)));
+    indexes.startNewBuilds(table, definition);
   }
 
   private void addChange(TableChangeContext change) {
@@ -99,7 +105,7 @@ public final class AlterTableStatement {
       case SqlParser.ReplacePartitionsContext replace -> replacePartitions(replace);
       case RenameTableContext rename ->
           renameTable(TableName.checkNewName(decodeIdentifier(rename.identifier())));
-      case ToggleIndexesContext _ -> {} // Dumps have it, and there is no secondary index.
+      case ToggleIndexesContext _ -> {} // Dumps have it. Every load maintains the indexes.
       default -> replaceTable((ReplaceTableContext) change);
     }
   }

@@ -23,6 +23,7 @@ import io.yardmaster.sql.grammar.SqlParser.RecoveryOptionsContext;
 import io.yardmaster.sql.grammar.SqlParser.RenameDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.TruncateTableContext;
 import io.yardmaster.statement.definition.TableDecoder;
+import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
@@ -65,7 +66,7 @@ public final class CatalogStatements {
   }
 
   /** Executes CREATE TABLE with a column list or LIKE. */
-  public void createTable(CreateTableStatementContext statement) {
+  public void createTable(CreateTableStatementContext statement, IndexStatements indexes) {
     TableName name = context.resolveTableName(statement.name);
     context.checkPrivilege(Privilege.CREATE_PRIV, name);
     Command.CreateTable command =
@@ -77,7 +78,9 @@ public final class CatalogStatements {
                     Privilege.SELECT_PRIV, context.resolveTableName(statement.template)));
     Errors.ignoreErrorsIf(
         statement.ifNotExists() != null,
-        () -> context.executeCommand(Command.newBuilder().setCreateTable(command)),
+        () ->
+            context.executeCommand(
+                Command.newBuilder().setCreateTable(indexes.storeIndexes(command))),
         ErrorCode.TABLE_EXISTS);
   }
 

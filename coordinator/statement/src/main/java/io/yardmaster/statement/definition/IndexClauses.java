@@ -17,7 +17,7 @@ import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** INDEX clauses. Nodes have no indexes, so a clause is kept only as text for SHOW CREATE TABLE. */
+/** Edits INDEX clauses, which a definition keeps as text. See {@link DeclaredIndex}. */
 final class IndexClauses {
   private IndexClauses() {}
 
@@ -36,7 +36,7 @@ final class IndexClauses {
         .toList();
   }
 
-  private static IndexDefinitionContext parseIndex(String clause, SqlTextParser parser) {
+  static IndexDefinitionContext parseIndex(String clause, SqlTextParser parser) {
     return parser
         .parse(SqlText.tokenizeStored(clause), SqlParser::standaloneIndex)
         .indexDefinition();

@@ -16,6 +16,7 @@ import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.CatalogListingContext;
 import io.yardmaster.sql.grammar.SqlParser.DatabaseClauseContext;
@@ -52,7 +53,8 @@ public final class CatalogListings {
     this.catalog = catalog;
   }
 
-  public VirtualTable createListing(CatalogListingContext syntax, boolean full) {
+  public VirtualTable createListing(
+      CatalogListingContext syntax, boolean full, SqlTextParser parser) {
     return switch (syntax) {
       case ShowDatabasesContext _ ->
           new Listing<String>().addText("Database", name -> name).build(catalog::listDatabases);
@@ -62,9 +64,14 @@ public final class CatalogListings {
           listTableStatus(resolveDatabase(show.databaseClause(), context));
       case ShowColumnsContext show ->
           listColumns(resolveTableName(show.qualifiedName(), show.databaseClause()), full);
+      case SqlParser.ShowIndexBuildsContext show ->
+          new IndexListings(context, catalog, parser)
+              .listBuilds(listStoredTables(resolveDatabase(show.databaseClause(), context)));
       case ShowIndexesContext show ->
-          listIndexes(
-              catalog.getRelation(resolveTableName(show.qualifiedName(), show.databaseClause())));
+          new IndexListings(context, catalog, parser)
+              .listIndexes(
+                  catalog.getRelation(
+                      resolveTableName(show.qualifiedName(), show.databaseClause())));
       case ShowCreateTableContext show ->
           showCreateTable(catalog.getRelation(context.resolveTableName(show.qualifiedName())));
       case ShowCreateDatabaseContext show ->
@@ -187,23 +194,6 @@ public final class CatalogListings {
         .addText("Create_options", _ -> "")
         .addText("Comment", Relation::getComment)
         .build(() -> catalog.listRelations(database));
-  }
-
-  private VirtualTable listIndexes(Relation relation) {
-    return new Listing<RelationColumn>()
-        .addText("Table", column -> column.relation().table())
-        .addInteger("Non_unique", _ -> 0)
-        .addText("Key_name", _ -> "PRIMARY")
-        .addInteger("Seq_in_index", RelationColumn::position)
-        .addText("Column_name", column -> column.definition().getName())
-        .addText("Collation", _ -> "A")
-        .addNulls(Types.BIGINT, "Cardinality Sub_part")
-        .addNulls(Types.STRING, "Packed")
-        .addText("Null", RelationColumn::getNullability)
-        .addText("Index_type", _ -> "BTREE")
-        .addText("Comment", _ -> "")
-        .addText("Index_comment", _ -> "")
-        .build(() -> catalog.listPrimaryKey(relation));
   }
 
   private VirtualTable showCreateTable(Relation relation) {

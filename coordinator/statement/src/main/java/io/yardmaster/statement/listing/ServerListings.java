@@ -124,11 +124,20 @@ public final class ServerListings {
           Listing.ofConstants(
               "CatalogId CatalogName Type IsCurrent",
               List.of("0", TableName.CATALOG, "internal", "Yes"));
-      case "warnings", "errors" -> Listing.ofConstants("Level Code Message");
+      case "warnings" -> listWarnings(context.keepPreviousWarnings());
+      case "errors" -> Listing.ofConstants("Level Code Message");
       case "plugins" -> Listing.ofConstants("Name Status Type Library License");
       case "triggers" -> Listing.ofConstants("Trigger Event Table Statement Timing");
       default -> Listing.ofConstants("Db Name Type Definer Comment"); // Routines and events.
     };
+  }
+
+  private static VirtualTable listWarnings(List<String> messages) {
+    return new Listing<String>()
+        .addText("Level", _ -> "Warning")
+        .addInteger("Code", _ -> 1235) // ER_NOT_SUPPORTED_YET
+        .addText("Message", message -> message)
+        .build(messages::stream);
   }
 
   private static VirtualTable listValues(Map<String, ?> values) {

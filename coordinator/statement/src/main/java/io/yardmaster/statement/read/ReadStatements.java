@@ -3,6 +3,7 @@ package io.yardmaster.statement.read;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DescribeStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.ExplainStatementContext;
@@ -28,11 +29,14 @@ import java.util.stream.Stream;
 
 /** SHOW, DESCRIBE and EXPLAIN. */
 public final class ReadStatements {
+  private final SqlTextParser parser;
   private final QueryRunner queries;
   private final SessionRegistry sessions;
   private final Incidents incidents;
 
-  public ReadStatements(QueryRunner queries, SessionRegistry sessions, Incidents incidents) {
+  public ReadStatements(
+      SqlTextParser parser, QueryRunner queries, SessionRegistry sessions, Incidents incidents) {
+    this.parser = parser;
     this.queries = queries;
     this.sessions = sessions;
     this.incidents = incidents;
@@ -64,7 +68,7 @@ public final class ReadStatements {
       ShowStatementContext show, StatementContext context, VisibleCatalog catalog) {
     if (show.catalogListing() != null) {
       return new CatalogListings(context, catalog)
-          .createListing(show.catalogListing(), show.full != null);
+          .createListing(show.catalogListing(), show.full != null, parser);
     }
     if (show.incidentListing() != null) {
       return new IncidentListings(context, incidents).createListing(show.incidentListing());

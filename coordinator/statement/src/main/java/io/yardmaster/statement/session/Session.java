@@ -9,6 +9,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class Session {
   private TransactionMode transactionMode = TransactionMode.NONE;
   private boolean expectsMysqlDatabase;
   private boolean assumesWriteLock;
+
+  /** Those of the last statement other than SHOW WARNINGS. */
+  private List<String> warnings = List.of();
 
   /** {@code disconnectAction} closes the client's connection, from any thread. */
   public Session(
@@ -118,7 +122,12 @@ public final class Session {
     return statement;
   }
 
-  void endStatement() {
+  List<String> getWarnings() {
+    return warnings;
+  }
+
+  void endStatement(List<String> statementWarnings) {
+    warnings = statementWarnings;
     runningStatement = null;
     lastActivityNanos = System.nanoTime();
   }

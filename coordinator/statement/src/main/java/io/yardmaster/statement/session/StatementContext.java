@@ -2,6 +2,7 @@ package io.yardmaster.statement.session;
 
 import static io.yardmaster.sql.Syntax.decodeName;
 
+import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.RequestControl;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #getText} may be called from another thread.
  */
 public final class StatementContext implements AutoCloseable {
+  /** Further warnings of a statement are dropped. */
+  private static final int MAX_WARNING_COUNT = 16;
+
+  private static final int MAX_WARNING_LENGTH = 256;
+
   private final Session session;
   private final StatementRequest request;
   private final ClusterContext cluster;
@@ -45,6 +52,8 @@ public final class StatementContext implements AutoCloseable {
   private @Nullable MetadataImage image;
   private boolean read;
   private boolean write;
+  private List<String> warnings = List.of();
+  private boolean keepsWarnings;
 
   StatementContext(
       Session session, StatementRequest request, ClusterContext cluster, Admission admission) {
@@ -187,6 +196,25 @@ public final class StatementContext implements AutoCloseable {
     }
   }
 
+  public void addWarning(String message) {
+    if (warnings.size() < MAX_WARNING_COUNT) {
+      warnings =
+          Stream.concat(
+                  warnings.stream(), Stream.of(Ascii.truncate(message, MAX_WARNING_LENGTH, "...")))
+              .toList();
+    }
+  }
+
+  public List<String> getWarnings() {
+    return warnings;
+  }
+
+  /** Returns the warnings of the previous statement, which then outlast this one. */
+  public List<String> keepPreviousWarnings() {
+    keepsWarnings = true;
+    return session.getWarnings();
+  }
+
   public boolean isWrite() {
     return write;
   }
@@ -238,7 +266,7 @@ public final class StatementContext implements AutoCloseable {
 
   @Override
   public void close() {
-    session.endStatement();
+    session.endStatement(keepsWarnings ? session.getWarnings() : warnings);
   }
 
   Session getSession() {

@@ -6,6 +6,10 @@ package io.yardmaster.statement.session;
  * @param rowCount the rows that it returned or wrote
  * @param info for a write, its label and transaction in Doris's format
  */
-public record StatementResult(long rowCount, String info) {
+public record StatementResult(long rowCount, String info, int warningCount) {
   public static final StatementResult EMPTY = new StatementResult(0, "");
+
+  public StatementResult(long rowCount, String info) {
+    this(rowCount, info, 0);
+  }
 }

@@ -37,6 +37,7 @@ import io.yardmaster.sql.grammar.SqlParser.QueryContext;
 import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.TableDecoder;
+import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
@@ -146,7 +147,8 @@ public final class InsertStatements {
   }
 
   /** The table is visible, and empty, while it is being loaded. It is dropped if the load fails. */
-  public StatementResult createTableAsSelect(CreateTableStatementContext statement) {
+  public StatementResult createTableAsSelect(
+      CreateTableStatementContext statement, IndexStatements indexes) {
     TableName name = context.resolveTableName(statement.name);
     context.checkPrivilege(Privilege.CREATE_PRIV, name);
     context.checkPrivilege(Privilege.LOAD_PRIV, name);
@@ -170,7 +172,9 @@ public final class InsertStatements {
       return StatementResult.EMPTY;
     }
     long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
-    long tableId = createLoadedTable(name, command.toBuilder().setLoaderTxnId(loaderTxnId).build());
+    long tableId =
+        createLoadedTable(
+            name, indexes.storeIndexes(command).toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
       // The load begins at the statement's snapshot, which the query reads and which lacks the
       // table.

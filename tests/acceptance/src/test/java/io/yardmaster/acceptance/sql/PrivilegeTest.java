@@ -81,6 +81,9 @@ class PrivilegeTest {
       ALTER SYSTEM FINALIZE CUTOVER
       SHOW COLUMNS FROM secret
       SHOW INDEX FROM secret
+      BUILD INDEX i ON open
+      CANCEL BUILD INDEX ON open
+      SHOW BUILD INDEX FROM other
       SHOW CREATE TABLE secret
       SHOW CREATE DATABASE other
       SHOW CATALOG RECYCLE BIN

@@ -1,0 +1,125 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Companion;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the index entries of rows that one partition already stores, in a transaction of their
+ * own. Entries merge, so a repetition is harmless. Blocks, and is used by one thread.
+ */
+public final class IndexBackfill implements AutoCloseable {
+  private static final long CHUNK_BYTES = 4 << 20;
+
+  private final TransactionContext context;
+  private final MetadataImage image;
+  private final Table table;
+  private final Companion index;
+  private final long partitionId;
+  private final WriteSchema schema;
+  private final RowBuffer buffer;
+  private @Nullable LoadTransaction transaction;
+
+  public IndexBackfill(
+      TransactionContext context, MetadataImage image, Companion index, Partition partition) {
+    this.context = context;
+    this.image = image;
+    this.index = index;
+    table = image.getTableOf(partition);
+    partitionId = partition.id();
+    List<ColumnDefinition> keys =
+        table.definition().getColumnsList().subList(0, table.definition().getKeyColumnCount());
+    schema =
+        WriteSchema.of(
+            table,
+            Stream.concat(keys.stream(), Stream.of(table.getColumn(index.getIndexedColumnId())))
+                .distinct()
+                .toList(),
+            /* partial= */ false);
+    buffer = new RowBuffer(schema);
+  }
+
+  /** Returns the columns that {@link #appendRows} expects. */
+  public List<Column> getColumns() {
+    return schema.columns();
+  }
+
+  public void appendRows(Batch rows) {
+    buffer.appendRows(partitionId, rows);
+    if (buffer.getByteCount() >= CHUNK_BYTES) {
+      Chunk chunk = takeChunk();
+      if (!chunk.partitionIds().isEmpty()) {
+        callTransaction(open -> open.writeChunk(chunk, createDeadline()));
+      }
+    }
+  }
+
+  /** Returns once all entries are visible. */
+  public void commit() {
+    Chunk chunk = takeChunk();
+    if (transaction == null && chunk.partitionIds().isEmpty()) {
+      return;
+    }
+    CommitDecision decision =
+        callTransaction(
+            open -> open.commit(chunk, List.of(), CommitOptions.UNCONDITIONAL, createDeadline()));
+    LoadResult result =
+        Futures.await(decision.findSharedResult().orElseThrow(decision::createFailure));
+    if (result.state() != TransactionState.VISIBLE) {
+      throw new YardmasterException(
+          ErrorCode.TIMEOUT,
+          "The index entries of txnId=%d are not yet visible".formatted(result.txnId()));
+    }
+  }
+
+  /** Aborts the transaction, unless its commit was sent. */
+  @Override
+  public void close() {
+    LoadTransaction open = transaction;
+    if (open != null) {
+      context.loop().execute(() -> open.abort("a step of an index build failed"));
+    }
+  }
+
+  private Chunk takeChunk() {
+    return new Chunk.Rows(
+        Map.of(),
+        Map.of(),
+        WriteEffects.NONE,
+        new IndexWrites(
+            Set.of(index.getId()),
+            IndexWrites.encodeSegments(table, List.of(index), schema, buffer.takeRows(), image)));
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T callTransaction(Function<LoadTransaction, CompletableFuture<T>> call) {
+    if (transaction == null) {
+      transaction =
+          Futures.await(
+              LoadTransaction.begin(
+                  context, LoadTransaction.Kind.STREAM, schema, /* twoPhase= */ false));
+    }
+    LoadTransaction open = transaction;
+    return Futures.await(context.callOnLoop(() -> call.apply(open)));
+  }
+
+  private long createDeadline() {
+    return context.createDeadline(context.commitTimeout());
+  }
+}

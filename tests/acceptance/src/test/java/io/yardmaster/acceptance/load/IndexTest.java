@@ -1,0 +1,173 @@
+package io.yardmaster.acceptance.load;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IndexTest {
+  private static final String COLUMNS = "id BIGINT, code VARCHAR(20)";
+  private static final String LAYOUT = "DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 5";
+
+  private final LoadDatabase database = new LoadDatabase();
+
+  static void waitUntilComplete(LoadDatabase database, String table) {
+    String sql =
+        "SHOW INDEX FROM $db.%s WHERE Non_unique = 1 AND Comment <> 'complete'".formatted(table);
+    Polling.requireWithin(Duration.ofMinutes(2), sql, () -> database.executeSql(sql).isEmpty());
+  }
+
+  @Test
+  void lookUpReadsOnlyThePartitionsOfItsRows() {
+    database.executeSql(
+        """
+        CREATE TABLE $db.t (id BIGINT, day DATE NOT NULL, code VARCHAR(20), INDEX i (code)) DUPLICATE KEY (id, day)
+        AUTO PARTITION BY RANGE (date_trunc(day, 'day')) () DISTRIBUTED BY HASH (id) BUCKETS 2
+        """);
+    database.loadRows(
+        "t",
+        IntStream.range(0, 6_000)
+            .mapToObj(id -> "%d,2026-01-%02d,c%d".formatted(id, id % 20 + 1, id / 2))
+            .collect(joining("\n")));
+
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE code = 'c21' ORDER BY 1"))
+        .containsExactly("[42]", "[43]");
+    assertThat(explainRun("code = 'c21'")).contains("of 20 partitions, 2 by key and 0 scanned");
+    assertThat(explainRun("code = 'absent'")).contains("of 20 partitions, 0 by key and 0 scanned");
+    assertThat(database.executeSql("EXPLAIN SELECT id FROM $db.t WHERE code = 'c21'").toString())
+        .contains("IndexSeek in t by code, for 20 of 20 partitions");
+  }
+
+  @Test
+  void buildsTheIndexOfStoredRowsAndScansForAFrequentValue() {
+    database.executeSql("CREATE TABLE $db.t (%s) %s".formatted(COLUMNS, LAYOUT));
+    database.loadRows("t", createLines(0, LoadDatabase.STREAMED_ROW_COUNT));
+    database.loadRows(
+        "t", IntStream.range(0, 5_000).mapToObj(id -> id + ",frequent").collect(joining("\n")));
+
+    database.executeSql("CREATE INDEX i ON $db.t (code)");
+
+    String finished = "SHOW BUILD INDEX FROM $db WHERE TableName = 't' AND State = 'FINISHED'";
+    Polling.requireWithin(
+        Duration.ofMinutes(2), finished, () -> !database.executeSql(finished).isEmpty());
+    assertFindsByKey(0, 250_000, LoadDatabase.STREAMED_ROW_COUNT - 1);
+    assertThat(explainRun("code = 'frequent'")).contains("not used");
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE code = 'frequent'")).hasSize(5_000);
+    assertThatThrownBy(() -> database.executeSql("CANCEL BUILD INDEX ON $db.t"))
+        .cause()
+        .hasMessageContaining("jobIds=[]");
+  }
+
+  @Test
+  void streamedLoadOutlivesTheCreationAndTheDropOfAnIndex() throws IOException {
+    database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
+    int rowCount = LoadDatabase.STREAMED_ROW_COUNT;
+    database.loadRows("t", createLines(0, rowCount));
+    assertFindsByKey(0, rowCount - 1);
+
+    JsonNode reply =
+        database.sendLoadInTwoParts(
+            "t",
+            createLines(rowCount, 2 * rowCount),
+            List.of("DROP INDEX i ON $db.t", "CREATE INDEX j ON $db.t (code)"),
+            createLines(2 * rowCount, 2 * rowCount + 1),
+            "column_separator:,");
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE code = 'c%d'".formatted(rowCount)))
+        .hasSize(1);
+    waitUntilComplete(database, "t");
+    assertFindsByKey(0, rowCount, 2 * rowCount);
+  }
+
+  @Test
+  void addedColumnIsScannedForItsDefaultAndLosesItsIndexWhenDropped() {
+    database.executeSql("CREATE TABLE $db.t (id BIGINT, n INT) " + LAYOUT);
+    database.loadRows("t", "1,1");
+    database.executeSql(
+        "ALTER TABLE $db.t ADD COLUMN code VARCHAR(20) DEFAULT 'none', ADD INDEX i (code)");
+    database.loadRows("t", "2,2,c2");
+    waitUntilComplete(database, "t");
+
+    assertFindsByKey(2);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE code IN ('none', 'c2')")).hasSize(2);
+    database.executeSql("ALTER TABLE $db.t DROP COLUMN code");
+    assertThat(database.executeSql("SHOW INDEX FROM $db.t")).isEmpty();
+    database.loadRows("t", "3,3");
+  }
+
+  @Test
+  void retryOfALabelLearnsThatItsPartitionIsGone() {
+    database.executeSql(
+        "CREATE TABLE $db.t (%s, INDEX i (code)) DUPLICATE KEY (id) PARTITION BY LIST (id) (PARTITION a VALUES IN (1), PARTITION b VALUES IN (2))"
+            .formatted(COLUMNS));
+    database.loadRows("t", "1,c1", "label:removed");
+    database.loadRows("t", "2,c2", "label:kept");
+
+    database.executeSql("TRUNCATE TABLE $db.t PARTITION (a)");
+    database.executeSql("DROP INDEX i ON $db.t");
+
+    assertThat(database.sendLoad("t", "1,c1", "label:removed").toString())
+        .contains("Its rows were removed");
+    assertThat(database.sendLoad("t", "2,c2", "label:kept").toString()).doesNotContain("removed");
+  }
+
+  @Test
+  void warnsOfEachIndexThatHasNoEffect() throws SQLException {
+    try (Connection connection = TestCluster.getShared().getClient(0).openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE index_warnings");
+      statement.execute(
+          """
+          CREATE TABLE index_warnings.t (id BIGINT, code VARCHAR(20), ratio DOUBLE MAX, total BIGINT SUM,
+            INDEX a (code) USING NGRAM_BF, INDEX b (code) USING INVERTED PROPERTIES ("parser" = "english"),
+            INDEX c (id, code), INDEX d (ratio), INDEX e (total), INDEX f (code) USING BITMAP COMMENT 'kept')
+          AGGREGATE KEY (id, code)
+          """);
+
+      assertThat(Iterables.transform(statement.getWarnings(), Throwable::getMessage))
+          .satisfiesExactly(
+              message -> assertThat(message).contains("'a'", "NGRAM_BF"),
+              message -> assertThat(message).contains("'b'", "full-text"),
+              message -> assertThat(message).contains("'c'", "several columns"),
+              message -> assertThat(message).contains("'d'", "DOUBLE"),
+              message -> assertThat(message).contains("'e'", "SUM"));
+      assertThat(database.executeSql("SHOW INDEX FROM index_warnings.t WHERE Comment = 'complete'"))
+          .containsExactly(
+              "[t, 1, f, 1, code, NULL, NULL, NULL, NULL, YES, BITMAP, complete, kept]");
+      statement.execute("ALTER TABLE index_warnings.t RENAME COLUMN ratio share");
+      assertThat((Object) statement.getWarnings()).isNull();
+    }
+  }
+
+  private void assertFindsByKey(int... ids) {
+    for (int id : ids) {
+      String condition = "code = 'c%d'".formatted(id);
+      assertThat(database.executeSql("SELECT id FROM $db.t WHERE " + condition))
+          .containsExactly("[" + id + "]");
+      assertThat(explainRun(condition)).contains("1 by key and 0 scanned");
+    }
+  }
+
+  private String explainRun(String condition) {
+    return database
+        .executeSql("EXPLAIN ANALYZE SELECT id FROM $db.t WHERE " + condition)
+        .toString();
+  }
+
+  private static String createLines(int firstId, int endId) {
+    return IntStream.range(firstId, endId).mapToObj(id -> id + ",c" + id).collect(joining("\n"));
+  }
+}
