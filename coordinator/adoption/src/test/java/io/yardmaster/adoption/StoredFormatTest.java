@@ -22,7 +22,7 @@ import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.ingest.transaction.JournaledRowsCodec;
+import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.metadata.MetadataImage;

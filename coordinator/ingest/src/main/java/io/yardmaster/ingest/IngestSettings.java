@@ -30,7 +30,12 @@ public final class IngestSettings {
       Setting.ofBytes(
           "max_journaled_load_bytes",
           "64KiB",
-          "Encoded size up to which a two-phase load is pre-committed in the journal, and shares a version at its commit. A larger one is staged on the nodes.");
+          "Encoded size up to which a two-phase load is pre-committed in the journal, and shares a version at its commit.");
+  public static final Setting<Long> MAX_LOGGED_LOAD_BYTES =
+      Setting.ofBytes(
+          "max_logged_load_bytes",
+          "32MiB",
+          "Size in memory up to which a larger two-phase load waits in a shared redo log, and shares a version too. At most 1/32 of max_load_memory applies. Beyond it, a load is staged on its tablets.");
 
   public static final Setting<Duration> MAX_LOAD_QUEUE_DELAY =
       Setting.ofDuration(
@@ -64,6 +69,7 @@ public final class IngestSettings {
           LOAD_PUBLISH_TIMEOUT,
           LOAD_PRECOMMIT_TIMEOUT,
           MAX_JOURNALED_LOAD_BYTES,
+          MAX_LOGGED_LOAD_BYTES,
           MAX_LOAD_QUEUE_DELAY,
           MAX_DELETE_PREDICATE_BYTES_PER_NODE,
           DELETE_PREDICATE_RELEASE_DELAY,

@@ -58,6 +58,7 @@ public final class Load implements AutoCloseable {
   private final TransactionContext context;
   private final KeyLookup lookup;
   private final LoadCommitter committer;
+  private final TwoPhaseRows twoPhaseRows;
   private final LoadMemory memory;
   private final EndListener endListener;
   private final long startNanos;
@@ -84,6 +85,7 @@ public final class Load implements AutoCloseable {
       PartitionRouter router,
       KeyLookup lookup,
       LoadCommitter committer,
+      TwoPhaseRows twoPhaseRows,
       LoadMemory memory,
       EndListener endListener) {
     this.request = request;
@@ -93,6 +95,7 @@ public final class Load implements AutoCloseable {
     this.lookup = lookup;
     context = lookup.context();
     this.committer = committer;
+    this.twoPhaseRows = twoPhaseRows;
     this.memory = memory;
     this.endListener = endListener;
     startNanos = context.loop().nanoTime();
@@ -216,6 +219,11 @@ public final class Load implements AutoCloseable {
     PartitionedRows earlierRows = buffer.takeRows();
     converter = converter.withColumn(table, column);
     buffer = new RowBuffer(converter.getSchema());
+    twoPhaseRows.takeRows(rows -> bufferWidenedRows(rows, column));
+    bufferWidenedRows(earlierRows, column);
+  }
+
+  private void bufferWidenedRows(PartitionedRows earlierRows, ColumnDefinition column) {
     earlierRows
         .batches()
         .forEach(
@@ -240,7 +248,13 @@ public final class Load implements AutoCloseable {
       finishChunk();
     }
     PartitionedRows rows = buffer.takeRows();
+    if (twoPhaseRows.mayOverflowSum(lookup, converter.getSchema(), rows)) {
+      twoPhaseRows.takeRows(this::writeOrDeferChunk);
+      writeOrDeferChunk(rows);
+      rows = buffer.takeRows();
+    }
     if (stream == null
+        && twoPhaseRows.getRowCount() == 0
         && rows.byteCount() > KeyLookup.MAX_LOOKUP_BYTES
         && lookup.mayOverflowSum(SumColumn.computeBounds(converter.getSchema(), rows))) {
       // Its sums are looked up a chunk at a time.
@@ -251,13 +265,13 @@ public final class Load implements AutoCloseable {
     if (stream != null && stream.hasDeferredRows()) {
       stream.writeDeferredRows();
     }
-    long streamedRowCount = stream == null ? 0 : stream.getWrittenRowCount();
+    long streamedRowCount = stream == null ? twoPhaseRows.getRowCount() : stream.getWrittenRowCount();
     RowAccounting.checkRowCounts(
         converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
     long parseNanos = context.getElapsedNanos(startNanos);
     CompletableFuture<LoadResult> result =
         stream == null
-            ? committer.commitLoad(
+            ? twoPhaseRows.commitLoad(
                 new BufferedLoad(
                     converter.getSchema(),
                     rows,
@@ -265,7 +279,7 @@ public final class Load implements AutoCloseable {
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
                     keyChecks.findNewKeyRule().isPresent() ? localStartTime : null,
-                    hasConcurrentArrivals))
+                    hasConcurrentArrivals), committer)
             : stream.commit(rows, keyChecks.describeKeys(label));
     memory.finishInput();
     return endWith(
@@ -283,6 +297,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     keyChecks.close();
+    twoPhaseRows.close();
     if (stream != null) {
       stream.close();
     }
@@ -313,13 +328,22 @@ public final class Load implements AutoCloseable {
 
   /** Writes the buffered rows, or defers them if they would leave too many runs on the nodes. */
   private void finishChunk() {
+    if (tryLogRows()) {
+      return;
+    }
     PartitionedRows rows = buffer.takeRows();
     if (stream == null) {
+      twoPhaseRows.takeRows(this::writeOrDeferChunk);
       rows.split(converter.getSchema(), memory.getMaxChunkBytes()).forEach(this::writeOrDeferChunk);
       memory.shrinkBuffer();
     } else {
       writeOrDeferChunk(rows);
     }
+  }
+
+  private boolean tryLogRows() {
+    return stream == null
+        && twoPhaseRows.tryLogRows(buffer, converter.getSchema(), this::createDeadline);
   }
 
   private void writeOrDeferChunk(PartitionedRows chunk) {
@@ -353,6 +377,9 @@ public final class Load implements AutoCloseable {
         || buffer.getByteCount() > LoadMemory.DEFAULT_CHUNK_BYTES
         || !request.commitOptions().equals(CommitOptions.UNCONDITIONAL)) {
       memory.setTabletCount(tabletCount);
+    }
+    if (twoPhaseRows.isPartFull(buffer) && tryLogRows()) {
+      memory.setBufferBytes(0);
     }
   }
 

@@ -7,7 +7,7 @@ import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
-import io.yardmaster.ingest.transaction.JournalPrecommitter;
+import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.SumColumn;
@@ -20,7 +20,7 @@ record LoadDispatcher(
     LoadForwarder forwarder,
     GroupCommitter groupCommitter,
     DirectCommitter directCommitter,
-    JournalPrecommitter precommitter)
+    PrecommitStore precommitter)
     implements LoadCommitter {
 
   @Override

@@ -186,6 +186,11 @@ public final class LoadMemory {
     reserveHeldBytes();
   }
 
+  /** Returns the size of the body as far as it is known, or -1. */
+  long getExpectedInputBytes() {
+    return expectedInputBytes;
+  }
+
   long getChunkBytes() {
     return chunkBytes;
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import io.yardmaster.ingest.transaction.LoadCommitter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -21,10 +22,10 @@ import io.yardmaster.ingest.transaction.BacklogExchange;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
-import io.yardmaster.ingest.transaction.JournalPrecommitter;
+import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
+import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.PartitionIndex;
@@ -53,6 +54,7 @@ public final class LoadService {
   private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
   private final LoadDispatcher dispatcher;
+  private final PrecommitStore precommitStore;
   private final SecondPhaseCommitter secondPhaseCommitter;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
@@ -85,11 +87,20 @@ public final class LoadService {
     directCommitter = new DirectCommitter(context);
     GroupCommitter groupCommitter =
         new GroupCommitter(context, lookup, memoryPool.getMaxGroupBytes());
+    precommitStore =
+        new PrecommitStore(
+            context,
+            directCommitter,
+            admission.getMemory(MemoryShare.LOADS),
+            memoryPool::reserveForwardedRows,
+            memoryPool.getMaxBufferBytes(),
+            this.random);
+    LoadCommitter localCommitter = precommitStore.createRowLoader(groupCommitter);
     LoadForwarder forwarder =
         new LoadForwarder(
             context,
-            groupCommitter,
-            new ReservingCommitter(memoryPool, groupCommitter),
+            localCommitter,
+            new ReservingCommitter(memoryPool, localCommitter),
             memoryPool.getMaxGroupBytes());
     dispatcher =
         new LoadDispatcher(
@@ -97,7 +108,7 @@ public final class LoadService {
             forwarder,
             groupCommitter,
             directCommitter,
-            new JournalPrecommitter(context, directCommitter));
+            precommitStore);
     secondPhaseCommitter =
         new SecondPhaseCommitter(
             context, new ReservingCommitter(memoryPool, forwarder), this.random);
@@ -133,6 +144,7 @@ public final class LoadService {
         router,
         lookup,
         dispatcher,
+        new TwoPhaseRows(precommitStore, memory, request.commitOptions().twoPhase()),
         memory,
         (result, failure) -> {
           activeLabels.remove(label);

@@ -12,6 +12,9 @@ record ReservingCommitter(LoadMemoryPool memoryPool, LoadCommitter delegate)
 
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
+    if (load.getPartitionIds().isEmpty()) {
+      return delegate.commitLoad(load); // Whoever reads its logged rows reserves for them.
+    }
     Reservation memory =
         memoryPool.reserveForwardedRows(load.schema().tableId(), load.rows().byteCount());
     return delegate.commitLoad(load).whenComplete((_, _) -> memory.release());

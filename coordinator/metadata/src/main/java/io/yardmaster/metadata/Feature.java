@@ -116,6 +116,8 @@ public enum Feature {
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3),
 
+  /** Pre-commits keep their rows in {@link SharedRedoLogs}. */
+  SHARED_REDO_LOGS(4),
   /** A commit writes to several tables of one database. */
   MULTI_TABLE_COMMITS(4),
 

@@ -1,12 +1,14 @@
 package io.yardmaster.metadata;
 
+import io.yardmaster.metadata.proto.CommitOrBuilder;
+import io.yardmaster.metadata.proto.LoggedRows;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 
 /**
- * A journaled pre-commit has its rows in the image, and no rowset on any node. Its second phase
+ * A journaled pre-commit has its rows in the image or in {@link SharedRedoLogs}, and no staged rowset. Its second phase
  * writes them in a transaction that other second phases share, and that transaction's commit is its
  * decision. See journal/shared-two-phase-loads.md.
  */
@@ -17,20 +19,26 @@ public final class JournaledPrecommits {
   /** Counted for each load's status and label, which also bounds their number. */
   private static final int OVERHEAD_BYTES = 1024;
 
+  private static final int EXTENT_BYTES = 64;
+
   private JournaledPrecommits() {}
 
   public static boolean isJournaled(UnfinishedTransaction transaction) {
     return !transaction.getRows().isEmpty();
   }
 
-  /** Returns what a transaction with {@code rows} counts against {@link #MAX_TOTAL_BYTES}. */
-  public static long computeRetainedBytes(ByteString rows) {
-    return rows.isEmpty() ? 0 : (long) rows.size() + OVERHEAD_BYTES;
+  /** Returns what a transaction with these fields counts against {@link #MAX_TOTAL_BYTES}. */
+  public static long computeRetainedBytes(ByteString rows, LoggedRows loggedRows) {
+    return rows.isEmpty()
+        ? 0
+        : (long) rows.size() + OVERHEAD_BYTES + (long) EXTENT_BYTES * loggedRows.getExtentsCount();
   }
 
-  public static boolean hasCapacity(ClusterState cluster, ByteString rows) {
-    return rows.isEmpty()
-        || cluster.getJournaledPrecommitBytes() + computeRetainedBytes(rows) <= MAX_TOTAL_BYTES;
+  public static boolean hasCapacity(ClusterState cluster, CommitOrBuilder commit) {
+    return commit.getRows().isEmpty()
+        || cluster.getJournaledPrecommitBytes()
+                + computeRetainedBytes(commit.getRows(), commit.getLoggedRows())
+            <= MAX_TOTAL_BYTES;
   }
 
   /** Returns whether {@code commit} has the rows of pre-commits. It then has no other load. */

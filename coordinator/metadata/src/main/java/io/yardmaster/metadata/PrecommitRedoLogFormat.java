@@ -1,5 +1,7 @@
 package io.yardmaster.metadata;
 
+import io.yardmaster.protocol.ExecuteFragmentRequest;
+import io.yardmaster.protocol.Plan;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -27,7 +29,8 @@ import java.util.function.Consumer;
  *
  * <p>A row is a segment of a stream of length-delimited messages, in Base64 because a node stores
  * only UTF-8. Stream {@link #HEADER_STREAM_ID} has the {@code WriteRowsRequest} without items. The
- * stream with a tablet's id has that tablet's {@code WriteItem}s in sequence order.
+ * stream with a tablet's id has that tablet's {@code WriteItem}s in sequence order. One of the {@link
+ * SharedRedoLogs} has parts of the streams of {@code LoggedRows} instead.
  */
 public final class PrecommitRedoLogFormat {
   public static final long HEADER_STREAM_ID = 0;
@@ -66,6 +69,17 @@ public final class PrecommitRedoLogFormat {
       offset = end;
     }
     return bytes.substring(offset);
+  }
+
+  /** Returns the bytes of a stream from {@code byteOffset}, in segments of {@code maxBytes}. */
+  public static List<Segment> splitIntoSegments(
+      long streamId, long byteOffset, ByteString bytes, int maxBytes) {
+    List<Segment> segments = new ArrayList<>();
+    for (int start = 0; start < bytes.size(); start += maxBytes) {
+      int end = Math.min(bytes.size(), start + maxBytes);
+      segments.add(new Segment(streamId, byteOffset + start, bytes.substring(start, end)));
+    }
+    return segments;
   }
 
   public static ColumnBatch encodeSegments(List<Segment> segments) {
@@ -121,6 +135,15 @@ public final class PrecommitRedoLogFormat {
         .addAllColumns(Lists.transform(COLUMNS, ColumnDefinition::getColumn))
         .setPredicate(predicate)
         .build();
+  }
+
+  /** Returns a request for {@code scan} of one replica, without its query id and timeout. */
+  public static ExecuteFragmentRequest.Builder createFragment(
+      long tabletId, long replicaId, long version, PlanNode.Scan scan) {
+    Plan.Builder plan = Plan.newBuilder();
+    plan.addNodesBuilder().setScan(scan);
+    plan.addScanReplicasBuilder().addTabletIds(tabletId).addReplicaIds(replicaId).addVersions(version);
+    return ExecuteFragmentRequest.newBuilder().setPlan(plan).setInlineFirstPage(true);
   }
 
   /** Returns the index of the comparison in {@code predicate}. */

@@ -16,6 +16,7 @@ import java.util.Optional;
  *
  * <p>These partitions are in the image, but their table is not in the catalog, so no statement can
  * name them. Replay purges one as soon as its transaction is visible or can no longer commit.
+ * The table also has the {@link SharedRedoLogs}.
  */
 public final class PrecommitRedoLogs {
   /** No journal allocates this id, which is the highest exact JSON integer. */
@@ -79,7 +80,7 @@ public final class PrecommitRedoLogs {
             .setBucketCount(1)
             .build(),
         layout,
-        /* created= */ version == VERSION,
+        /* created= */ version >= VERSION,
         version,
         version,
         PartitionStatistics.EMPTY);

@@ -99,7 +99,7 @@ public final class AdoptionPlanner {
       Set<Long> reachedNodeIds =
           probe.nodes().stream().map(ReachedNode::id).collect(Collectors.toSet());
       TargetState target =
-          createTarget(manifest, replicas, reachedNodeIds, probe.failures().size());
+          createTarget(manifest, replicas, redoLogs, reachedNodeIds, probe.failures().size());
       for (ObservedPartition observed : target.partitions().values()) {
         new VersionCheck(
                 observed, target, reachedNodeIds, recover ? probe.failures().size() : 0, findings)
@@ -200,6 +200,7 @@ public final class AdoptionPlanner {
   private TargetState createTarget(
       MetadataImage manifest,
       Map<Long, List<StoredReplica>> replicasByPartition,
+      RedoLogAdopter redoLogs,
       Set<Long> reachedNodeIds,
       int unreachedNodeCount) {
     Map<Long, ObservedPartition> partitions = new TreeMap<>();
@@ -211,13 +212,24 @@ public final class AdoptionPlanner {
           listed.id(),
           ObservedPartition.joinReplicas(manifest.getTableOf(listed), partition, replicas));
     }
-    TargetState target = TargetState.fromManifest(manifest, partitions);
+    TargetState target = redoLogs.removeLostPrecommits(TargetState.fromManifest(manifest, partitions), manifest.cluster(), this::reportLostRedoLog);
     if (!recover) {
       return target;
     }
     new LaterChangeCheck(tier, manifest.catalog(), defaultZone, findings)
         .checkPartitions(partitions);
     return new VersionRecovery(target, reachedNodeIds, unreachedNodeCount, findings).recoverState();
+  }
+
+  private void reportLostRedoLog(TransactionStatus status) {
+    findings.add(
+        recover
+            ? Kind.LOST_PRECOMMIT.createFinding(
+                "no reached node has the redo log of txn_id=%d, as after a commit or abort; its label=%s becomes free",
+                status.getTxnId(), status.getFirstLabel())
+            : Kind.MISSING_VERSION.createFinding(
+                "no reached node has the redo log of the pre-committed txn_id=%d",
+                status.getTxnId()));
   }
 
   /** Repair deletes the voting replicas above the factor in the table's {@code ddl}. */

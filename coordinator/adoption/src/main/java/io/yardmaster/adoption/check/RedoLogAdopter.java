@@ -1,5 +1,14 @@
 package io.yardmaster.adoption.check;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.Set;
+import io.yardmaster.metadata.SharedRedoLogs;
+import java.util.stream.Stream;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -39,20 +48,57 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
     return adopter;
   }
 
-  /** Adds the partitions of the redo logs that {@code image} lists, and unlists the lost ones. */
+  /** Returns {@code target} without the pre-commits whose logged rows no reached node has. */
+  TargetState removeLostPrecommits(
+      TargetState target, ClusterState cluster, Consumer<TransactionStatus> onLoss) {
+    List<UnfinishedTransaction> keptTransactions = new ArrayList<>();
+    Set<Long> lostTxnIds = new HashSet<>(target.lostTxnIds());
+    for (UnfinishedTransaction transaction : target.transactions()) {
+      if (transaction.getLoggedRows().getExtentsList().stream()
+          .allMatch(
+              extent ->
+                  extent.getVersion()
+                      <= findVersion(SharedRedoLogs.findRedoLog(cluster, extent).orElseThrow()))) {
+        keptTransactions.add(transaction);
+      } else {
+        lostTxnIds.add(transaction.getStatus().getTxnId());
+        onLoss.accept(transaction.getStatus());
+      }
+    }
+    return new TargetState(
+        target.partitions(),
+        keptTransactions,
+        target.versions(),
+        lostTxnIds,
+        target.emptiedTableIds());
+  }
+
+  /** Adds the partitions of the redo logs that {@code image} needs, and unlists the others. */
   MetadataImage addRedoLogs(MetadataImage image) {
+    Map<Long, UnfinishedTransaction> usersByRedoLogTxnId =
+        new HashMap<>(image.unfinishedTransactions());
+    for (UnfinishedTransaction transaction : image.unfinishedTransactions().values()) {
+      transaction
+          .getLoggedRows()
+          .getExtentsList()
+          .forEach(extent -> usersByRedoLogTxnId.put(extent.getRedoLogTxnId(), transaction));
+    }
     ClusterState.Builder cluster = image.cluster().toBuilder().clearPrecommitRedoLogs();
     PSortedMap<Long, Partition> partitions = image.partitions();
     for (PrecommitRedoLog redoLog : image.cluster().getPrecommitRedoLogsList()) {
-      UnfinishedTransaction transaction = image.unfinishedTransactions().get(redoLog.getTxnId());
-      List<StoredReplica> copies =
-          replicasByPartitionId.getOrDefault(redoLog.getPartitionId(), List.of()).stream()
-              .filter(
-                  copy -> !copy.info().getCorrupt() && copy.hasPublished(PrecommitRedoLogs.VERSION))
-              .toList();
-      if (transaction != null && !copies.isEmpty()) {
+      UnfinishedTransaction transaction = usersByRedoLogTxnId.get(redoLog.getTxnId());
+      long version = findVersion(redoLog);
+      if (transaction != null && version >= PrecommitRedoLogs.VERSION) {
         Table table =
             requireNonNull(image.catalog().tables().get(transaction.getStatus().getTableId()));
+        // Repair completes the copies that are behind. One with a later version would diverge.
+        List<StoredReplica> copies =
+            streamIntactCopies(redoLog)
+                .filter(
+                    copy ->
+                        copy.hasPublished(PrecommitRedoLogs.VERSION)
+                            && copy.info().getMaxVersion() <= version)
+                .toList();
         TabletLayout layout =
             new TabletLayout(
                 0, table.definition().getReplicationFactor(), List.of(createTablet(copies)));
@@ -60,7 +106,7 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
         partitions =
             partitions.plus(
                 redoLog.getPartitionId(),
-                PrecommitRedoLogs.createPartition(redoLog, layout, PrecommitRedoLogs.VERSION));
+                PrecommitRedoLogs.createPartition(redoLog, layout, version));
       }
     }
     return new MetadataImage(
@@ -73,6 +119,20 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
         image.unfinishedTransactions(),
         image.idBlocks(),
         image.jobs());
+  }
+
+  /** Returns the highest version of a copy without a gap, or 0. */
+  private long findVersion(PrecommitRedoLog redoLog) {
+    return streamIntactCopies(redoLog)
+        .map(StoredReplica::info)
+        .filter(info -> info.getContiguousVersion() == info.getMaxVersion())
+        .mapToLong(ReplicaInfo::getMaxVersion)
+        .reduce(0, Math::max);
+  }
+
+  private Stream<StoredReplica> streamIntactCopies(PrecommitRedoLog redoLog) {
+    return replicasByPartitionId.getOrDefault(redoLog.getPartitionId(), List.of()).stream()
+        .filter(copy -> !copy.info().getCorrupt());
   }
 
   private static Tablet createTablet(List<StoredReplica> copies) {

@@ -60,7 +60,7 @@ final class VersionRecovery {
     Map<Long, ObservedPartition> partitions =
         new TreeMap<>(Maps.transformValues(listed.partitions(), this::recoverPartition));
     List<UnfinishedTransaction> precommitted = new ArrayList<>();
-    Set<Long> lostTxnIds = new HashSet<>();
+    Set<Long> lostTxnIds = new HashSet<>(listed.lostTxnIds());
     for (UnfinishedTransaction transaction : listed.transactions()) {
       TransactionStatus status = transaction.getStatus();
       if (status.getState() == TransactionState.COMMITTED

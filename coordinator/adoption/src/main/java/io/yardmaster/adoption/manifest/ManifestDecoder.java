@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -347,6 +348,7 @@ final class ManifestDecoder {
     if (line.backupPartitionId() != 0) {
       addBackup(line);
     }
+    line.extents().forEach(this::addSharedRedoLog);
     checkFormat(
         !line.otherTableIds().isEmpty(), "other_table_ids", ManifestLine.LATEST_FORMAT_VERSION);
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
@@ -373,6 +375,27 @@ final class ManifestDecoder {
                     .setTxnId(line.txnId())
                     .setPartitionId(checkId("backup_partition_id", line.backupPartitionId())))
             .build();
+  }
+
+  /** Its writer is gone, so it is sealed. An import counts its references. */
+  private void addSharedRedoLog(ExtentEntry extent) {
+    checkFormat(/* isUsed= */ true, "extents", ManifestLine.LATEST_FORMAT_VERSION);
+    PrecommitRedoLog redoLog =
+        PrecommitRedoLog.newBuilder()
+            .setTxnId(checkId("redo_log_txn_id", extent.redoLogTxnId()))
+            .setPartitionId(checkId("partition_id", extent.partitionId()))
+            .setIsShared(true)
+            .setIsSealed(true)
+            .build();
+    int index = PrecommitRedoLogs.findIndex(cluster, redoLog.getTxnId());
+    if (index < 0) {
+      cluster = cluster.toBuilder().addPrecommitRedoLogs(-index - 1, redoLog).build();
+    } else {
+      checkValid(
+          cluster.getPrecommitRedoLogs(index).equals(redoLog),
+          "redo_log_txn_id=%d names two redo logs",
+          redoLog.getTxnId());
+    }
   }
 
   private Tablet decodeTablet(TabletEntry entry) {

@@ -1,5 +1,8 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
@@ -195,13 +198,24 @@ record ManifestEncoder(MetadataImage image) {
             .map(
                 write ->
                     new VersionEntry(
-                        write.getPartitionId(), write.getVersion(), write.getBucketsList()))
+                        write.getPartitionId(), write.getVersion(), write.getBucketsList(), transaction.hasLoggedRows() ? write.getRowCount() : 0))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
         PrecommitRedoLogs.findRedoLog(image, status.getTxnId()).map(Partition::id).orElse(0L),
+        transaction.getLoggedRows().getStreamId(),
+        transaction.getLoggedRows().getRowBytes(),
+        Lists.transform(transaction.getLoggedRows().getExtentsList(), this::encodeExtent),
         transaction.getPrecommitTxnIdsList(),
         hasLevel3Fields() ? transaction.getDatabaseName() : "",
         hasLevel3Fields() ? transaction.getTableName() : "");
+  }
+
+  private ExtentEntry encodeExtent(LoggedRows.Extent extent) {
+    return new ExtentEntry(
+        extent.getRedoLogTxnId(),
+        SharedRedoLogs.findPartition(image, extent).orElseThrow().id(),
+        extent.getVersion(),
+        extent.getByteCount());
   }
 
   private List<Long> listUnpurgedTableIds(TransactionStatus status) {

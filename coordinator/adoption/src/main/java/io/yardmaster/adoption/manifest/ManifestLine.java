@@ -106,12 +106,17 @@ sealed interface ManifestLine {
       List<VersionEntry> partitions,
       String rows,
       long backupPartitionId,
+      long streamId,
+      long rowBytes,
+      List<ExtentEntry> extents,
       List<Long> precommitTxnIds,
       String databaseName,
       String tableName)
       implements ManifestLine {}
 
-  record VersionEntry(long id, long version, List<Integer> buckets) {}
+  record VersionEntry(long id, long version, List<Integer> buckets, long rowCount) {}
+
+  record ExtentEntry(long redoLogTxnId, long partitionId, long version, long byteCount) {}
 
   record JobLine(
       long id,

@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.metadata.proto.LoggedRows;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
@@ -81,6 +82,7 @@ final class TransactionDecoder {
           PartitionWrite.newBuilder()
               .setPartitionId(entry.id())
               .addAllBuckets(entry.buckets())
+              .setRowCount(entry.rowCount())
               .setTableId(line.otherTableIds().isEmpty() ? 0 : tableId)
               .build();
       checkValid(
@@ -91,7 +93,10 @@ final class TransactionDecoder {
       status.addPartitions(write);
     }
     ByteString rows = ByteString.copyFrom(Base64.getDecoder().decode(line.rows()));
-    if (!rows.isEmpty()) {
+    UnfinishedTransaction.Builder transaction = UnfinishedTransaction.newBuilder();
+    if (!line.extents().isEmpty()) {
+      transaction.setLoggedRows(decodeLoggedRows(line));
+    } else if (!rows.isEmpty()) {
       setRowCounts(status, rows);
     }
     checkValid(
@@ -100,7 +105,7 @@ final class TransactionDecoder {
         line.txnId());
     transactions.put(
         line.txnId(),
-        UnfinishedTransaction.newBuilder()
+        transaction
             .setStatus(status)
             .setRows(rows)
             .setDatabaseName(line.databaseName())
@@ -108,6 +113,25 @@ final class TransactionDecoder {
             .addAllPrecommitTxnIds(line.precommitTxnIds())
             .setPrecommitTimeoutMillis(line.precommitTimeoutMillis())
             .build());
+  }
+
+  private static LoggedRows decodeLoggedRows(TransactionLine line) {
+    checkValid(
+        !line.rows().isEmpty()
+            && line.partitions().stream().allMatch(entry -> entry.rowCount() > 0)
+            && line.extents().stream().allMatch(extent -> extent.byteCount() > 0),
+        "txn_id=%d has extents, so it needs rows, and a positive row_count and byte_count in each entry",
+        line.txnId());
+    LoggedRows.Builder rows =
+        LoggedRows.newBuilder().setStreamId(line.streamId()).setRowBytes(line.rowBytes());
+    line.extents()
+        .forEach(
+            extent ->
+                rows.addExtentsBuilder()
+                    .setRedoLogTxnId(extent.redoLogTxnId())
+                    .setVersion(extent.version())
+                    .setByteCount(extent.byteCount()));
+    return rows.build();
   }
 
   private void setRowCounts(TransactionStatus.Builder status, ByteString rows) {

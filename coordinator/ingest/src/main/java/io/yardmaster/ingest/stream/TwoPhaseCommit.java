@@ -5,7 +5,7 @@ import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.LoadService;
-import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
+import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;

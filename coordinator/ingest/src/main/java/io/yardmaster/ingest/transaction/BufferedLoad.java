@@ -31,6 +31,11 @@ public record BufferedLoad(
     return label.getPrecommitTxnId() != 0;
   }
 
+  public BufferedLoad withRows(PartitionedRows otherRows) {
+    return new BufferedLoad(
+        schema, otherRows, label, options, deadlineNanos, newKeyTime, hasConcurrentArrivals);
+  }
+
   public LabelKey getLabelKey() {
     return new LabelKey(schema.databaseId(), label.getLabel());
   }

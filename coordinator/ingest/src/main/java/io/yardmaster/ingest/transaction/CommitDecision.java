@@ -21,7 +21,7 @@ public final class CommitDecision {
   private final @Nullable CompletableFuture<LoadResult> sharedResult;
 
   /** {@code sharedResult} is null if the transaction was aborted. */
-  CommitDecision(
+  public CommitDecision(
       TransactionContext context,
       Outcome outcome,
       @Nullable CompletableFuture<LoadResult> sharedResult) {

@@ -47,7 +47,7 @@ public record CommitOptions(
   }
 
   /** Returns {@code Commit.precommit_timeout_millis}. */
-  long getPrecommitTimeoutMillis(Duration defaultTimeout) {
+  public long getPrecommitTimeoutMillis(Duration defaultTimeout) {
     return twoPhase
         ? Math.max(1, Comparators.max(defaultTimeout, minPrecommitTimeout).toMillis())
         : 0;

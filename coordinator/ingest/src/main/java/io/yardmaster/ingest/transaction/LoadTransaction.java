@@ -99,7 +99,7 @@ public final class LoadTransaction {
             txnId -> new LoadTransaction(context, kind, schema, txnId, twoPhase), context.loop());
   }
 
-  static CompletableFuture<Long> allocateTxnId(TransactionContext context) {
+  public static CompletableFuture<Long> allocateTxnId(TransactionContext context) {
     CompletableFuture<Long> allocation = context.cluster().master().allocateTxnId().copy();
     if (!allocation.isDone()) {
       context.loop().schedule(context.commitTimeout(), () -> allocation.cancel(false));
@@ -317,7 +317,7 @@ public final class LoadTransaction {
   }
 
   /** Returns the journal's decision, or fails with {@code OUTCOME_UNKNOWN}. */
-  static CompletableFuture<Outcome> proposeCommit(
+  public static CompletableFuture<Outcome> proposeCommit(
       TransactionContext context, Commit commit, long deadlineNanos) {
     return context
         .cluster()

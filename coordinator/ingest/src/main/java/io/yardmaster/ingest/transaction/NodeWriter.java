@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -322,7 +324,8 @@ final class NodeWriter implements ConnectionWindow.Sender {
 
   private void recordResult(QueuedItem queued, ReplicaResult result) {
     ReplicaWrite replica = queued.replica();
-    if (result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS) {
+    if ((result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS)
+        && isMerged(replica)) {
       context
           .limiter()
           .recordSample(replica.getPartitionId(), replica.createSample(queued.item(), result));
@@ -339,6 +342,12 @@ final class NodeWriter implements ConnectionWindow.Sender {
       replica.failure =
           new YardmasterException(code, result.getStatus() + " " + result.getMessage());
     }
+  }
+
+  /** The rowset count of a redo log says nothing about its node's compaction. */
+  private boolean isMerged(ReplicaWrite replica) {
+    Partition partition = context.getImage().partitions().get(replica.getPartitionId());
+    return partition != null && !PrecommitRedoLogs.isRedoLog(partition);
   }
 
   private static boolean isTransient(Status status) {

@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.metadata.proto.Command;
+import java.util.concurrent.CompletableFuture;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.metadata.TabletLayout;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -13,11 +16,28 @@ import java.util.stream.LongStream;
  * Chooses the tablet whose nodes get the redo log of a pre-commit. Any tablet of a written
  * partition qualifies, because the load needs each to be available.
  */
-final class PrecommitRedoLogPlacement {
+public final class PrecommitRedoLogPlacement {
   /** More free space is no advantage, so that larger disks do not get all the writes. */
   private static final long MAX_RELEVANT_FREE_BYTES = 64L << 30;
 
   private PrecommitRedoLogPlacement() {}
+
+  /** Creates the redo log of {@code txnId} beside a partition, and returns its own partition id. */
+  public static CompletableFuture<Long> createRedoLog(
+      TransactionContext context,
+      long txnId,
+      long partitionId,
+      TabletLayout layout,
+      boolean isShared) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getCreatePrecommitRedoLogBuilder()
+        .setTxnId(txnId)
+        .setPartitionId(partitionId)
+        .setBucket(chooseBucket(layout, txnId, context.cluster().health().getStatus().getNodesList()))
+        .setIsShared(isShared);
+    return context.cluster().master().execute(command.build()).thenApply(Outcome::getObjectId);
+  }
 
   /** Hashes {@code txnId} over the tablets with at least half the free space of the best one. */
   static int chooseBucket(TabletLayout layout, long txnId, List<NodeStatus> nodes) {

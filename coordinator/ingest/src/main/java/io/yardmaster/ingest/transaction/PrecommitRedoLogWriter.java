@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Loads the write requests of a two-phase load into one of the {@link PrecommitRedoLogs}, in a
  * transaction of its own. Runs on the event loop.
  */
-final class PrecommitRedoLogWriter {
+public final class PrecommitRedoLogWriter {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
   private record Target(long partitionId, LoadTransaction transaction) {}
@@ -52,6 +52,14 @@ final class PrecommitRedoLogWriter {
     this.kind = kind;
     txnId = header.getTxnId();
     messages.add(new QueuedMessage(PrecommitRedoLogFormat.HEADER_STREAM_ID, header));
+  }
+
+  /** Returns {@code rows} as a write to the redo log with {@code partitionId}. */
+  public static Chunk createChunk(long partitionId, List<Segment> rows) {
+    @Nullable ColumnBatch[] batches = {PrecommitRedoLogFormat.encodeSegments(rows)};
+    Map<Long, @Nullable ColumnBatch[]> batchesByPartitionId = new HashMap<>();
+    batchesByPartitionId.put(partitionId, batches);
+    return new Chunk.Rows(Map.of(), batchesByPartitionId, WriteEffects.NONE);
   }
 
   /** Queues an item of the load. The first one starts the creation of the redo log. */
@@ -83,24 +91,12 @@ final class PrecommitRedoLogWriter {
   }
 
   private CompletableFuture<Target> createTarget(long partitionId, TabletLayout layout) {
-    int bucket =
-        PrecommitRedoLogPlacement.chooseBucket(
-            layout, txnId, context.cluster().health().getStatus().getNodesList());
-    Command.Builder command = Command.newBuilder();
-    command
-        .getCreatePrecommitRedoLogBuilder()
-        .setTxnId(txnId)
-        .setPartitionId(partitionId)
-        .setBucket(bucket);
     WriteSchema schema =
         WriteSchema.ofAllColumns(PrecommitRedoLogs.createTable(/* replicationFactor= */ 1));
-    return context
-        .cluster()
-        .master()
-        .execute(command.build())
+    return PrecommitRedoLogPlacement.createRedoLog(context, txnId, partitionId, layout, /* isShared= */ false)
         .thenCombineAsync(
             LoadTransaction.begin(context, kind, schema, /* twoPhase= */ false),
-            (outcome, transaction) -> new Target(outcome.getObjectId(), transaction),
+            Target::new,
             context.loop());
   }
 
@@ -162,22 +158,14 @@ final class PrecommitRedoLogWriter {
       byteCount += rows.getLast().data().size();
     }
     return CompletableFuture.supplyAsync(
-        () -> {
-          @Nullable ColumnBatch[] batches = {PrecommitRedoLogFormat.encodeSegments(rows)};
-          Map<Long, @Nullable ColumnBatch[]> batchesByPartitionId = new HashMap<>();
-          batchesByPartitionId.put(open.partitionId(), batches);
-          return new Chunk.Rows(Map.of(), batchesByPartitionId, WriteEffects.NONE);
-        },
+        () -> createChunk(open.partitionId(), rows),
         context.getRowExecutor(byteCount));
   }
 
   private void splitMessage(QueuedMessage queued) {
     ByteString bytes = PrecommitRedoLogFormat.encodeMessage(queued.message());
     long streamSize = sizesByStreamId.getOrDefault(queued.streamId(), 0L);
-    for (int start = 0; start < bytes.size(); start += PrecommitRedoLogFormat.MAX_SEGMENT_BYTES) {
-      int end = Math.min(bytes.size(), start + PrecommitRedoLogFormat.MAX_SEGMENT_BYTES);
-      segments.add(new Segment(queued.streamId(), streamSize + start, bytes.substring(start, end)));
-    }
+    segments.addAll(PrecommitRedoLogFormat.splitIntoSegments(queued.streamId(), streamSize, bytes, PrecommitRedoLogFormat.MAX_SEGMENT_BYTES));
     sizesByStreamId.put(queued.streamId(), streamSize + bytes.size());
   }
 

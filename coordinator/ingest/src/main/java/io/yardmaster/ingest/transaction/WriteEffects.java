@@ -14,9 +14,9 @@ import java.util.Map;
  */
 public record WriteEffects(
     Map<Long, Double> sumBounds, boolean deletesRows, Map<Long, TabletPredicates> predicates) {
-  static final WriteEffects NONE = new WriteEffects(Map.of(), /* deletesRows= */ false, Map.of());
+  public static final WriteEffects NONE = new WriteEffects(Map.of(), /* deletesRows= */ false, Map.of());
 
-  static WriteEffects ofRows(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
+  public static WriteEffects ofRows(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
     return new WriteEffects(
         SumColumn.computeBounds(schema, rows),
         image
@@ -27,7 +27,7 @@ public record WriteEffects(
         Map.of());
   }
 
-  WriteEffects plus(WriteEffects other) {
+  public WriteEffects plus(WriteEffects other) {
     Map<Long, Double> totalBounds = new HashMap<>(sumBounds);
     other.sumBounds.forEach((id, bound) -> totalBounds.merge(id, bound, Double::sum));
     // A deletion is its transaction's only chunk.
@@ -38,7 +38,7 @@ public record WriteEffects(
   }
 
   /** Returns {@code write} with these effects. */
-  PartitionWrite describeWrite(PartitionWrite.Builder write, CommitOptions options) {
+  public PartitionWrite describeWrite(PartitionWrite.Builder write, CommitOptions options) {
     write
         .setSumBound(sumBounds.getOrDefault(write.getPartitionId(), 0.0))
         .setDeletesKeys(deletesRows)

@@ -221,7 +221,7 @@ public final class CommandExecutor {
       }
       CatalogConflicts.checkKeptPartitions(requested, image);
       // A redo log is part of a load, which a full catalog does not refuse.
-      if (!command.hasCreatePrecommitRedoLog()) {
+      if (!command.hasCreatePrecommitRedoLog() && !command.hasRelocateLoggedRows()) {
         CatalogConflicts.checkPrecommits(image, preview.image());
         CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
         TableSwapCheck.checkLaterLoads(requested, image);

@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import com.google.common.collect.Iterators;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Companions;
@@ -153,6 +154,10 @@ public final class NodeCommands {
    * batched.
    */
   public void raiseCompactionLimit(long nodeId, Partition partition, int bucket) {
+    if (PrecommitRedoLogs.isRedoLog(partition)) {
+      // Merges would rewrite rows that are dropped soon, and hide the versions that extents name.
+      return;
+    }
     Long2LongMap limits = unsentLimitsByNode.get(nodeId);
     if (limits == null) {
       limits = new Long2LongOpenHashMap();

@@ -1,5 +1,7 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.metadata.StreamAssembler;
 import com.google.protobuf.ByteString;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeMonitor;
@@ -73,7 +75,7 @@ final class PrecommitRedoLogReader {
     private final Consumer<List<ByteString>> callback;
     private final long queryId =
         masterContext.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
-    private final Map<Long, ByteString> dataByOffset = new HashMap<>();
+    private final StreamAssembler assembler = new StreamAssembler(byteOffset);
 
     WindowScan(Replica source, Consumer<List<ByteString>> callback) {
       this.source = source;
@@ -81,32 +83,18 @@ final class PrecommitRedoLogReader {
     }
 
     void start() {
-      Plan.Builder plan = Plan.newBuilder();
-      plan.addNodesBuilder()
-          .setScan(
-              PrecommitRedoLogFormat.createScan(streamId, byteOffset, byteOffset + WINDOW_BYTES));
-      plan.addScanReplicasBuilder()
-          .addTabletIds(tabletId)
-          .addReplicaIds(source.id())
-          .addVersions(PrecommitRedoLogs.VERSION);
-      Request.Builder request = masterContext.newRequest(source.nodeId());
-      request
-          .getExecuteFragmentBuilder()
+      PlanNode.Scan scan = PrecommitRedoLogFormat.createScan(streamId, byteOffset, byteOffset + WINDOW_BYTES);
+      Request.Builder request = masterContext.newRequest(source.nodeId()).setExecuteFragment(
+          PrecommitRedoLogFormat.createFragment(tabletId, source.id(), PrecommitRedoLogs.VERSION, scan)
           .setQueryId(queryId)
-          .setPlan(plan)
-          .setInlineFirstPage(true)
-          .setTimeoutMillis(TIMEOUT.toMillis());
+          .setTimeoutMillis(TIMEOUT.toMillis()));
       masterContext.callNode(
           request, TrafficClass.QUERY, TIMEOUT, reply -> addPage(reply.getExecuteFragment()));
     }
 
     private void addPage(FragmentReply reply) {
       Page page = reply.getPage();
-      for (ColumnBatch batch : page.getBatchesList()) {
-        for (Segment segment : PrecommitRedoLogFormat.decodeSegments(batch)) {
-          dataByOffset.put(segment.byteOffset(), segment.data());
-        }
-      }
+      assembler.addPage(page);
       if (reply.hasPage() && !page.getLast()) {
         Request.Builder request = masterContext.newRequest(source.nodeId());
         request.getFetchPageBuilder().setQueryId(queryId).setPageIndex(page.getPageIndex() + 1);
@@ -119,15 +107,12 @@ final class PrecommitRedoLogReader {
 
     /** Uses the contiguous segments, even if the fragment failed after them. */
     private void finishScan() {
-      if (!dataByOffset.containsKey(byteOffset)) {
+      ByteString bytes = assembler.takeContiguousBytes();
+      if (bytes.isEmpty()) {
         sources.remove(source);
       }
-      for (ByteString data = dataByOffset.remove(byteOffset);
-          data != null;
-          data = dataByOffset.remove(byteOffset)) {
-        remainder = remainder.concat(data);
-        byteOffset += data.size();
-      }
+      remainder = remainder.concat(bytes);
+      byteOffset += bytes.size();
       List<ByteString> messages = new ArrayList<>();
       remainder = PrecommitRedoLogFormat.splitMessages(remainder, messages::add);
       if (messages.isEmpty()) {

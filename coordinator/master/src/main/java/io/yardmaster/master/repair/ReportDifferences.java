@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -47,6 +48,7 @@ record ReportDifferences(
       }
       // Compaction would hide discarded rows on a returned disk before repair has seen them.
       if (replica.getRowsetCount() > 1
+          && !PrecommitRedoLogs.isRedoLog(partition)
           && replica.getCompactionLimit() < partition.getVisibleTabletVersion(bucket)
           && partition
               .layout()

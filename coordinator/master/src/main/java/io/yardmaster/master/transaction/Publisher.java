@@ -1,5 +1,6 @@
 package io.yardmaster.master.transaction;
 
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
@@ -250,6 +251,9 @@ public final class Publisher {
     publication.phase = Phase.VISIBLE;
     waiters.notifyVisible(transaction.getTxnId());
     publishTimer.record(masterContext.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
+    if (transaction.getTableId() == PrecommitRedoLogs.TABLE_ID) {
+      return; // Its rowsets are never merged.
+    }
     heatMonitor.recordVisibleTransaction(transaction);
     long rowCount =
         transaction.getPartitionsList().stream().mapToLong(PartitionWrite::getRowCount).sum();

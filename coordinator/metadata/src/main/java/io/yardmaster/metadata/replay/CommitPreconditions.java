@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.SharedRedoLogs;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -40,6 +41,9 @@ record CommitPreconditions(MetadataDelta delta) {
     }
     if (commit.getResolvedNamesCount() > 0 || commit.getPredecessorTxnId() != 0) {
       image.requireFeature(Feature.COMMIT_PRECONDITIONS, "A precondition of a commit");
+    }
+    if (commit.hasLoggedRows()) {
+      image.requireFeature(Feature.SHARED_REDO_LOGS, "A pre-commit in a shared redo log");
     }
     if (commit.getJobUpdatesCount() > 0) {
       image.requireFeature(Feature.JOBS, "A job");
@@ -173,16 +177,30 @@ record CommitPreconditions(MetadataDelta delta) {
       // Conflicts were decided at the pre-commits, which have held other writes off since.
       return findUnwritablePartition(commit).or(() -> findRowCountMismatch(commit));
     }
-    if (!JournaledPrecommits.hasCapacity(delta.cluster, commit.getRows())) {
+    if (!JournaledPrecommits.hasCapacity(delta.cluster, commit)) {
       return refuse(
           AbortCause.JOURNALED_ROWS_LIMIT,
           "pre-committed rows would exceed maxTotalBytes=%d",
           JournaledPrecommits.MAX_TOTAL_BYTES);
     }
-    return findReadConflict(commit)
+    return findMissingLoggedRows(commit)
+        .or(() -> findReadConflict(commit))
         .or(() -> findUnwritablePartition(commit))
         .or(() -> findUncheckedSum(commit))
         .or(() -> findDeletionConflict(commit));
+  }
+
+  private Optional<CommitRefusal> findMissingLoggedRows(Commit commit) {
+    if (!commit.hasLoggedRows()) {
+      return Optional.empty();
+    }
+    if (commit.getRows().isEmpty() || commit.getPrecommitTimeoutMillis() <= 0) {
+      return refuse(AbortCause.REQUESTED, "only a journaled pre-commit can have logged_rows");
+    }
+    // A redo log without references ends with the id block of its writer.
+    return SharedRedoLogs.areExtentsVisible(delta.toImage(), commit.getLoggedRows())
+        ? Optional.empty()
+        : refuse(AbortCause.ID_BLOCK_CLOSED, "the redo log with its rows was purged");
   }
 
   private Optional<CommitRefusal> findRowCountMismatch(Commit commit) {

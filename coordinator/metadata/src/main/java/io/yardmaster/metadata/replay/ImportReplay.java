@@ -135,6 +135,9 @@ record ImportReplay(MetadataDelta delta) {
           .toImage()
           .requireFeature(Feature.JOURNALED_PRECOMMITS, "Importing a journaled pre-commit");
     }
+    if (transaction.hasLoggedRows()) {
+      delta.toImage().requireFeature(Feature.SHARED_REDO_LOGS, "Importing a logged pre-commit");
+    }
     if (transaction.getStatus().getOtherTableIdsCount() > 0) {
       delta
           .toImage()

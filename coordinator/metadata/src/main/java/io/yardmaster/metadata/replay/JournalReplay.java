@@ -249,6 +249,8 @@ public final class JournalReplay {
       case CREATE_PRECOMMIT_REDO_LOG ->
           objectId =
               new PrecommitRedoLogReplay(delta).createRedoLog(command.getCreatePrecommitRedoLog());
+      case RELOCATE_LOGGED_ROWS ->
+          new PrecommitRedoLogReplay(delta).relocateRows(command.getRelocateLoggedRows());
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
       case CREATE_JOB -> objectId = jobs.createJob(command.getCreateJob());

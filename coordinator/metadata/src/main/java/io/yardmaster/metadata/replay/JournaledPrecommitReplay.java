@@ -80,7 +80,7 @@ record JournaledPrecommitReplay(MetadataDelta delta) {
               .addAllPartitions(listUnpurgedWrites(txnId))
               .build();
       new SumBoundReplay(delta).commitPrecommitted(status);
-      delta.removeTransaction(txnId);
+      new PrecommitRedoLogReplay(delta).removeTransaction(txnId);
       delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
     delta.putTransaction(

@@ -1,5 +1,8 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.metadata.proto.LoggedRows;
 import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
@@ -139,22 +142,34 @@ final class MetadataDelta {
     long txnId = transaction.getStatus().getTxnId();
     removeTransaction(txnId);
     transactions = transactions.plus(txnId, transaction);
-    addJournaledBytes(JournaledPrecommits.computeRetainedBytes(transaction.getRows()));
+    countUnwrittenRows(transaction, /* sign= */ 1);
   }
 
   void removeTransaction(long txnId) {
     UnfinishedTransaction transaction = transactions.get(txnId);
     if (transaction != null) {
       transactions = transactions.minus(txnId);
-      addJournaledBytes(-JournaledPrecommits.computeRetainedBytes(transaction.getRows()));
+      countUnwrittenRows(transaction, /* sign= */ -1);
     }
   }
 
-  private void addJournaledBytes(long byteCount) {
-    if (byteCount != 0) {
-      long totalBytes = cluster.getJournaledPrecommitBytes() + byteCount;
-      cluster = cluster.toBuilder().setJournaledPrecommitBytes(totalBytes).build();
+  private void countUnwrittenRows(UnfinishedTransaction transaction, int sign) {
+    if (!JournaledPrecommits.isJournaled(transaction)) {
+      return;
     }
+    long byteCount =
+        JournaledPrecommits.computeRetainedBytes(
+            transaction.getRows(), transaction.getLoggedRows());
+    ClusterState.Builder builder =
+        cluster.toBuilder()
+            .setJournaledPrecommitBytes(cluster.getJournaledPrecommitBytes() + sign * byteCount);
+    for (LoggedRows.Extent extent : transaction.getLoggedRows().getExtentsList()) {
+      int index = PrecommitRedoLogs.findIndex(cluster, extent.getRedoLogTxnId());
+      PrecommitRedoLog redoLog = builder.getPrecommitRedoLogs(index);
+      builder.setPrecommitRedoLogs(
+          index, redoLog.toBuilder().setReferenceCount(redoLog.getReferenceCount() + sign));
+    }
+    cluster = builder.build();
   }
 
   void putNode(StorageNode node) {

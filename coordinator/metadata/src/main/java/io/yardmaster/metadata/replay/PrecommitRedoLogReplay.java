@@ -1,5 +1,9 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.LoggedRows;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
@@ -23,6 +27,9 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
   /** Returns the id of the new partition. */
   long createRedoLog(Command.CreatePrecommitRedoLog command) {
     delta.toImage().requireFeature(Feature.PRECOMMIT_REDO_LOGS, "A backup of a pre-commit");
+    if (command.getIsShared()) {
+      delta.toImage().requireFeature(Feature.SHARED_REDO_LOGS, "A shared redo log");
+    }
     long txnId = command.getTxnId();
     require(
         delta.transactionStore.getTransaction(txnId).getState() == TransactionState.UNKNOWN
@@ -38,7 +45,7 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
     int index = PrecommitRedoLogs.findIndex(delta.cluster, txnId);
     require(index < 0, ErrorCode.INVALID_ARGUMENT, "txnId=%d already has a backup", txnId);
     PrecommitRedoLog redoLog =
-        PrecommitRedoLog.newBuilder().setTxnId(txnId).setPartitionId(delta.allocateIds(1)).build();
+        PrecommitRedoLog.newBuilder().setTxnId(txnId).setPartitionId(delta.allocateIds(1)).setIsShared(command.getIsShared()).build();
     TabletLayout layout =
         copyPlacement(delta.getPartition(command.getPartitionId()).layout(), command.getBucket());
     delta.putPartition(
@@ -47,11 +54,60 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
     return redoLog.getPartitionId();
   }
 
+  /** Purges the redo log of {@code txnId}. A shared one is only sealed while it has references. */
   void purgeRedoLog(long txnId) {
     int index = PrecommitRedoLogs.findIndex(delta.cluster, txnId);
-    if (index >= 0) {
-      delta.purgePartition(delta.cluster.getPrecommitRedoLogs(index).getPartitionId());
-      delta.cluster = delta.cluster.toBuilder().removePrecommitRedoLogs(index).build();
+    if (index < 0) {
+      return;
+    }
+    PrecommitRedoLog redoLog = delta.cluster.getPrecommitRedoLogs(index);
+    ClusterState.Builder cluster;
+    if (redoLog.getReferenceCount() > 0) {
+      cluster = delta.cluster.toBuilder().setPrecommitRedoLogs(index, redoLog.toBuilder().setIsSealed(true));
+    } else {
+      delta.purgePartition(redoLog.getPartitionId());
+      cluster = delta.cluster.toBuilder().removePrecommitRedoLogs(index);
+    }
+    delta.cluster = cluster.build();
+  }
+
+  /** Removes a transaction that is decided, and purges the sealed redo logs that only it needed. */
+  void removeTransaction(long txnId) {
+    UnfinishedTransaction transaction = delta.transactions.get(txnId);
+    delta.removeTransaction(txnId);
+    if (transaction != null) {
+      purgeUnreferencedRedoLogs(transaction.getLoggedRows());
+    }
+  }
+
+  void relocateRows(Command.RelocateLoggedRows command) {
+    delta.toImage().requireFeature(Feature.SHARED_REDO_LOGS, "A shared redo log");
+    UnfinishedTransaction precommit =
+        delta.transactions.getOrDefault(
+            command.getTxnId(), UnfinishedTransaction.getDefaultInstance());
+    LoggedRows previous = precommit.getLoggedRows();
+    require(
+        precommit.hasLoggedRows()
+            && previous.getStreamId() == command.getRows().getStreamId()
+            && SharedRedoLogs.sumBytes(previous) == SharedRedoLogs.sumBytes(command.getRows()),
+        ErrorCode.CONFLICT,
+        "txnId=%d is not pre-committed with streamId=%d",
+        command.getTxnId(),
+        command.getRows().getStreamId());
+    require(
+        SharedRedoLogs.areExtentsVisible(delta.toImage(), command.getRows()),
+        ErrorCode.CONFLICT,
+        "The copy of the rows of txnId=%d was purged, or is not visible",
+        command.getTxnId());
+    delta.putTransaction(precommit.toBuilder().setLoggedRows(command.getRows()).build());
+    purgeUnreferencedRedoLogs(previous);
+  }
+
+  private void purgeUnreferencedRedoLogs(LoggedRows removedRows) {
+    for (LoggedRows.Extent extent : removedRows.getExtentsList()) {
+      SharedRedoLogs.findRedoLog(delta.cluster, extent)
+          .filter(redoLog -> redoLog.getIsSealed() && redoLog.getReferenceCount() == 0)
+          .ifPresent(redoLog -> purgeRedoLog(redoLog.getTxnId()));
     }
   }
 

@@ -216,6 +216,9 @@ record TransactionReplay(MetadataDelta delta) {
             .setStaged(commit.getStaged())
             .setRows(commit.getRows())
             .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis());
+    if (commit.hasLoggedRows()) {
+      transaction.setLoggedRows(commit.getLoggedRows());
+    }
     if (commit.getLabelsCount() > 0 && delta.toImage().supports(Feature.PRECOMMIT_TABLE_NAMES)) {
       LoadLabel label = commit.getLabels(0);
       transaction.setDatabaseName(label.getDatabaseName()).setTableName(label.getTableName());
@@ -254,7 +257,7 @@ record TransactionReplay(MetadataDelta delta) {
     TransactionStatus.Builder builder = changeState(previous, TransactionState.ABORTED);
     refusal.describeAbort(builder);
     TransactionStatus status = builder.build();
-    delta.removeTransaction(status.getTxnId());
+    new PrecommitRedoLogReplay(delta).removeTransaction(status.getTxnId());
     new PrecommitRedoLogReplay(delta).purgeRedoLog(status.getTxnId());
     delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     return status;

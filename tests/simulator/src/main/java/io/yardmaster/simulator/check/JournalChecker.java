@@ -46,6 +46,7 @@ final class JournalChecker {
   private final NodeEvidence evidence;
   private final PreconditionChecker preconditions;
   private final IndexChecker indexes;
+  private final RedoLogChecker redoLogs;
   private final MemoryStore store = new MemoryStore();
 
   /** The latest outcome of each transaction, which never says VISIBLE. */
@@ -65,6 +66,7 @@ final class JournalChecker {
     this.indexes = indexes;
     this.scheduler = scheduler;
     this.evidence = evidence;
+    redoLogs = new RedoLogChecker(scheduler);
     preconditions = new PreconditionChecker(scheduler);
   }
 
@@ -120,6 +122,7 @@ final class JournalChecker {
       checkReversibleCutOver(before, record);
       preconditions.checkFeatureLevel(before, record.getCommit());
       checkVisibleVersions(before);
+      redoLogs.checkRecord(before, image, record, outcome);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
         indexes.checkCatalog(before, image);

@@ -62,6 +62,10 @@ public record Scenario(
             .with(
                 IngestSettings.MAX_JOURNALED_LOAD_BYTES,
                 scheduler.drawElement(List.of("0", "150", "64KiB")))
+            // The others are staged, or from feature level 4 mostly logged.
+            .with(
+                IngestSettings.MAX_LOGGED_LOAD_BYTES,
+                scheduler.drawElement(List.of("0", "32MiB", "32MiB")))
             .with(IngestSettings.LOAD_COMMIT_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PUBLISH_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PRECOMMIT_TIMEOUT, drawTimeout(scheduler)));

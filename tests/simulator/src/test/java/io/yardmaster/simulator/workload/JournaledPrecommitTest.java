@@ -6,7 +6,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
+import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;

@@ -91,7 +91,8 @@ abstract class ScriptedFixture {
     return Settings.DEFAULTS
         .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
         .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
-        .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0");
+        .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0")
+.with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "0");
   }
 
   NodeHost.Options createNodeOptions() {

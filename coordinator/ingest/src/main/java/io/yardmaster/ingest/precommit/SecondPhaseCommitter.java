@@ -1,5 +1,9 @@
-package io.yardmaster.ingest.transaction;
+package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -51,7 +55,7 @@ public record SecondPhaseCommitter(
                 retryAttempt(txnId, deadlineNanos, retryCount, YardmasterException.from(failure)));
   }
 
-  private static boolean hasUnwrittenRows(UnfinishedTransaction precommit, MetadataImage image) {
+  static boolean hasUnwrittenRows(UnfinishedTransaction precommit, MetadataImage image) {
     return JournaledPrecommits.isJournaled(precommit)
         && precommit.getStatus().getPartitionsList().stream()
             .anyMatch(write -> image.partitions().containsKey(write.getPartitionId()));

@@ -1,5 +1,12 @@
-package io.yardmaster.ingest.transaction;
+package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import java.util.Map;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import java.util.TreeMap;
+import io.yardmaster.ingest.transaction.WriteSchema;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -15,16 +22,17 @@ import java.io.UncheckedIOException;
 public final class JournaledRowsCodec {
   private JournaledRowsCodec() {}
 
-  static ByteString encodeRows(BufferedLoad load) {
+  /** {@code batchesByPartitionId} is empty if the rows are logged. */
+  static ByteString encodeRows(WriteSchema schema, Map<Long, ColumnBatch> batchesByPartitionId) {
     return JournaledRows.newBuilder()
-        .addAllColumns(load.schema().columns())
-        .setPartial(load.schema().partial())
-        .putAllBatchesByPartitionId(load.rows().encodeBatches())
+        .addAllColumns(schema.columns())
+        .setPartial(schema.partial())
+        .putAllBatchesByPartitionId(batchesByPartitionId)
         .build()
         .toByteString();
   }
 
-  /** Returns the load that commits {@code precommit}, without the rows of purged partitions. */
+  /** Returns the load that commits {@code precommit}, without the rows of purged partitions. If the rows are logged, it has only their size; see {@link PrecommitStore#createRowLoader}. */
   public static BufferedLoad decodeSecondPhase(
       UnfinishedTransaction precommit, MetadataImage image, long attemptId, long deadlineNanos) {
     TransactionStatus status = precommit.getStatus();
@@ -39,7 +47,7 @@ public final class JournaledRowsCodec {
             table.definition().getDistribution().getColumnIdsList());
     return new BufferedLoad(
         schema,
-        PartitionedRows.decode(
+        precommit.hasLoggedRows() ? new PartitionedRows(new TreeMap<>(), precommit.getLoggedRows().getRowBytes()) : PartitionedRows.decode(
             schema,
             Maps.filterKeys(rows.getBatchesByPartitionIdMap(), image.partitions()::containsKey)),
         LoadLabel.newBuilder()

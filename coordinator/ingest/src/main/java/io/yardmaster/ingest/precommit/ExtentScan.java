@@ -1,0 +1,129 @@
+package io.yardmaster.ingest.precommit;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.protocol.FragmentReply;
+import java.util.List;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.MetadataImage;
+import java.util.Optional;
+import io.yardmaster.protocol.Page;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogFormat;
+import java.util.random.RandomGenerator;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.StreamAssembler;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.cluster.topology.Topology;
+import io.yardmaster.rpc.TrafficClass;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.common.YardmasterException;
+/**
+ * Reads one extent of a stream from any replica that serves it.
+ *
+ * @param byteOffset of the extent in its stream
+ */
+record ExtentScan(
+    TransactionContext context,
+    RandomGenerator random,
+    long streamId,
+    long byteOffset,
+    LoggedRows.Extent extent) {
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  CompletableFuture<ByteString> readBytes() {
+    CompletableFuture<ByteString> result = CompletableFuture.completedFuture(ByteString.EMPTY);
+    MetadataImage image = context.getImage();
+    Optional<Partition> redoLog = SharedRedoLogs.findPartition(image, extent);
+    if (redoLog.isPresent()) {
+      Tablet tablet = redoLog.get().layout().getTablet(0);
+      for (Replica source : listSources(tablet)) {
+        result =
+            result.thenCompose(
+                bytes ->
+                    isComplete(bytes)
+                        ? CompletableFuture.completedFuture(bytes)
+                        : scanReplica(image, tablet.id(), source));
+      }
+    }
+    return result.thenApply(
+        bytes -> {
+          if (!isComplete(bytes)) {
+            throw new YardmasterException(
+                ErrorCode.REPLICA_UNAVAILABLE,
+                "no reachable replica has version=%d of the redo log with txnId=%d"
+                    .formatted(extent.getVersion(), extent.getRedoLogTxnId()));
+          }
+          return bytes;
+        });
+  }
+
+  private boolean isComplete(ByteString bytes) {
+    return bytes.size() == extent.getByteCount();
+  }
+
+  private List<Replica> listSources(Tablet tablet) {
+    Topology topology = context.cluster().topology();
+    List<Replica> sources = new ArrayList<>(tablet.replicas());
+    sources.removeIf(
+        replica ->
+            replica.state() == ReplicaState.QUARANTINED || !topology.isAlive(replica.nodeId()));
+    Collections.shuffle(sources, random);
+    return sources;
+  }
+
+  /** Returns fewer bytes if the scan fails. */
+  private CompletableFuture<ByteString> scanReplica(
+      MetadataImage image, long tabletId, Replica source) {
+    Request.Builder request =
+        image
+            .newRequest(source.nodeId())
+            .setExecuteFragment(
+                PrecommitRedoLogFormat.createFragment(
+                        tabletId,
+                        source.id(),
+                        extent.getVersion(),
+                        PrecommitRedoLogFormat.createScan(
+                            streamId, byteOffset, byteOffset + extent.getByteCount()))
+                    .setQueryId(random.nextLong(1, Long.MAX_VALUE))
+                    .setTimeoutMillis(TIMEOUT.toMillis()));
+    long queryId = request.getExecuteFragment().getQueryId();
+    StreamAssembler assembler = new StreamAssembler(byteOffset);
+    return readPages(image, source.nodeId(), queryId, request, assembler)
+        .handle((_, _) -> assembler.takeContiguousBytes());
+  }
+
+  private CompletableFuture<Void> readPages(
+      MetadataImage image,
+      long nodeId,
+      long queryId,
+      Request.Builder request,
+      StreamAssembler assembler) {
+    return context
+        .cluster()
+        .storageClient()
+        .call(image.getNode(nodeId).getAddress(), TrafficClass.QUERY, request.build(), TIMEOUT)
+        .thenComposeAsync(
+            reply -> {
+              FragmentReply fragment =
+                  reply.hasFetchPage() ? reply.getFetchPage() : reply.getExecuteFragment();
+              Page page = fragment.getPage();
+              assembler.addPage(page);
+              if (!fragment.hasPage() || page.getLast()) {
+                return CompletableFuture.allOf();
+              }
+              Request.Builder next = image.newRequest(nodeId);
+              next.getFetchPageBuilder().setQueryId(queryId).setPageIndex(page.getPageIndex() + 1);
+              return readPages(image, nodeId, queryId, next, assembler);
+            },
+            context.workers());
+  }
+}

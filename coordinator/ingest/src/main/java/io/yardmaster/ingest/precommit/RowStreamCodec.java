@@ -1,0 +1,73 @@
+package io.yardmaster.ingest.precommit;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.util.function.Consumer;
+import java.io.IOException;
+import io.yardmaster.metadata.proto.JournaledRows;
+import java.util.List;
+import java.util.function.LongPredicate;
+import com.google.common.collect.Maps;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import java.io.UncheckedIOException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+/** The stream of {@code LoggedRows}, which is part of the stored format. */
+final class RowStreamCodec {
+
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private RowStreamCodec() {}
+
+  /** Returns the next part of a stream. */
+  static ByteString encodePart(PartitionedRows rows) {
+    byte[] message =
+        JournaledRows.newBuilder()
+            .putAllBatchesByPartitionId(rows.encodeBatches())
+            .build()
+            .toByteArray();
+    try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
+      return UnsafeByteOperations.unsafeWrap(
+          compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).compress(message));
+    }
+  }
+
+  /** Passes on the parts of {@code stream} in order, with the rows of the selected partitions. */
+  static void decodeParts(
+      ByteString stream,
+      WriteSchema schema,
+      LongPredicate isPartitionSelected,
+      Consumer<PartitionedRows> consumer) {
+    byte[] bytes = stream.toByteArray();
+    try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+      for (int offset = 0; offset < bytes.length; ) {
+        int frameBytes = Math.toIntExact(Zstd.findFrameCompressedSize(bytes, offset));
+        byte[] message =
+            new byte[Math.toIntExact(Zstd.getFrameContentSize(bytes, offset, frameBytes))];
+        decompressor.decompressByteArray(message, 0, message.length, bytes, offset, frameBytes);
+        offset += frameBytes;
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(message).newCodedInput();
+        input.enableAliasing(true);
+        consumer.accept(
+            PartitionedRows.decode(
+                schema,
+                Maps.filterKeys(
+                    JournaledRows.parseFrom(input).getBatchesByPartitionIdMap(),
+                    isPartitionSelected::test)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot parse the logged rows of a pre-commit", e);
+    }
+  }
+
+  static PartitionedRows decodeRows(
+      ByteString stream, WriteSchema schema, LongPredicate isPartitionSelected) {
+    List<PartitionedRows> parts = new ArrayList<>();
+    decodeParts(stream, schema, isPartitionSelected, parts::add);
+    return PartitionedRows.concatenate(schema, parts);
+  }
+}
