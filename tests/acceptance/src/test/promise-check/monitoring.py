@@ -268,6 +268,7 @@ cluster.create_cluster(
     dead_node_grace_period="2s",
     load_publish_timeout="3s",
     max_journaled_load_bytes=0,  # Two alerts are triggered with staged pre-commits.
+    max_logged_load_bytes=0,
 )
 cluster.start_cluster()
 alert_names = start_prometheus()

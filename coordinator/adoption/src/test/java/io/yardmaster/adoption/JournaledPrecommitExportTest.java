@@ -25,11 +25,15 @@ import org.opentest4j.AssertionFailedError;
 
 /** No node has the rows of a journaled pre-commit, so the manifest must. */
 class JournaledPrecommitExportTest {
+  private static final int LOGGED_ROW_COUNT = 8_000;
+
   private CutOverFixture fixture;
 
   @BeforeEach
   void createTableAfterFinalCutOver() throws IOException {
-    fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3));
+    fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3)
+// The rows of stagePrecommit exceed this, and those of logPrecommit do not.
+.putCoordinatorSetting("max_logged_load_bytes", "256KiB"));
     fixture.adoptTier();
     fixture.getClient().executeSql("ALTER SYSTEM FINALIZE CUTOVER");
     fixture
@@ -128,12 +132,49 @@ class JournaledPrecommitExportTest {
     assertThat(fixture.getClient().fetchLoadState("freight", "staged")).isEqualTo("PRECOMMITTED");
   }
 
+  @Test
+  void recoveryKeepsLoggedPrecommitInLogWithLaterVersions() {
+    long pendingId = logPrecommit("pending");
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    logPrecommit("after-export");
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    assertThat(fixture.getClient().fetchLoadState("freight", "after-export")).isEqualTo("UNKNOWN");
+    assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events")).hasSize(LOGGED_ROW_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @Tag("long")
+  void recoveryFreesLabelOfPrecommitWhoseLogIsGone() throws IOException {
+    logPrecommit("lost");
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    ((ObjectNode) editor.getLine("transaction", 0).get("extents").get(0)).put("version", 9);
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + editor.writeFile(manifestFile)).requireSuccess();
+
+    assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    assertThat(fixture.getClient().fetchLoadState("freight", "lost")).isEqualTo("UNKNOWN");
+  }
+
+  private long logPrecommit(String label) {
+    return precommitRow(label, formatRows(LOGGED_ROW_COUNT));
+  }
+
+  private static String formatRows(int rowCount) {
+    return IntStream.range(0, rowCount).mapToObj("0\t%d\t1"::formatted).collect(Collectors.joining("\n"));
+  }
+
   private long stagePrecommit() {
-    return precommitRow(
-        "staged",
-        IntStream.range(0, 20_000)
-            .mapToObj("0\t%d\t1"::formatted)
-            .collect(Collectors.joining("\n")));
+    return precommitRow("staged", formatRows(20_000));
   }
 
   /** Returns the manifest, with which the nodes are fenced. */

@@ -1,5 +1,8 @@
 package io.yardmaster.flink;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.testing.MetricsPage;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
@@ -63,6 +66,8 @@ class FlinkConnectorTest {
     }
   }
 
+  private record JobShape(String columns, int parallelism, String checkpointInterval, int rowsPerSecond) {}
+
   @BeforeAll
   static void startCluster() {
     // Flink warns of a metric name collision at every checkpoint.
@@ -107,15 +112,42 @@ class FlinkConnectorTest {
 
   @Test
   void loadsEachRowOnceWhenMasterIsKilled() throws Exception {
-    LocalCluster members = cluster.getCluster();
+    RowFormatter formatter = new RowFormatter("%d", directory.resolve("fail").toFile());
+    killMasterDuringJob("master_failure", startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
+  }
+
+  /** A writer sends about 200 KB in each checkpoint, which waits in a shared redo log. */
+  @Test
+  @Tag("long")
+  void loadsEachRowOf200WritersOnceWhenMasterIsKilled() throws Exception {
+    String template = "%d\t" + "x".repeat(10_000);
+    JobShape shape =
+        new JobShape(
+            "id BIGINT, payload STRING", /* parallelism= */ 200, "5s", /* rowsPerSecond= */ 800);
     JobClient job =
         startJob(
-            "master_failure",
-            WRITER_COUNT,
-            new RowFormatter("%d", directory.resolve("fail").toFile()),
+            "many_writers",
+            shape,
+            new RowFormatter(template, directory.resolve("fail").toFile()),
             Map.of());
+
+    CoordinatorClient survivor = killMasterDuringJob("many_writers", job);
+
+    assertThat(selectNumber(survivor, "SELECT min(length(payload)) FROM flink.many_writers"))
+        .isEqualTo(10_000);
+    assertThat(
+            MetricsPage.fetch(survivor, TIMEOUT)
+                .orElseThrow()
+                .sumValues("yardmaster_load_redo_log_bytes_total"))
+        .isPositive();
+  }
+
+  /** Cancels {@code job}, and returns a coordinator that was not killed. */
+  @CanIgnoreReturnValue
+  private static CoordinatorClient killMasterDuringJob(String table, JobClient job) throws Exception {
+    LocalCluster members = cluster.getCluster();
     try {
-      awaitMoreRows(cluster.getClient(0), "master_failure");
+      awaitMoreRows(cluster.getClient(0), table);
       Member master = members.waitForMaster();
       CoordinatorClient survivor =
           members.getCoordinators().stream()
@@ -124,10 +156,11 @@ class FlinkConnectorTest {
               .orElseThrow()
               .client();
       members.getProcess(master).kill();
-      awaitMoreRows(survivor, "master_failure");
+      awaitMoreRows(survivor, table);
 
-      assertIdsAreConsecutive(survivor, "master_failure");
-      assertLoadsShareVersions(survivor, "master_failure");
+      assertIdsAreConsecutive(survivor, table);
+      assertLoadsShareVersions(survivor, table);
+      return survivor;
     } finally {
       job.cancel().get();
       members.start();
@@ -200,27 +233,34 @@ class FlinkConnectorTest {
   private static JobClient startJob(
       String table, int parallelism, RowFormatter formatter, Map<String, String> headers)
       throws Exception {
+    return startJob(table, new JobShape("id BIGINT", parallelism, "500ms", /* rowsPerSecond= */ 500), formatter, headers);
+  }
+
+  private static JobClient startJob(
+      String table, JobShape shape, RowFormatter formatter, Map<String, String> headers)
+      throws Exception {
     cluster
         .getClient(0)
         .executeSql(
-            "CREATE TABLE flink.%s (id BIGINT) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2"
-                .formatted(table));
+            "CREATE TABLE flink.%s (%s) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2"
+                .formatted(table, shape.columns()));
     StreamExecutionEnvironment environment =
         createEnvironment(
             Map.of(
-                "execution.checkpointing.interval", "500ms",
+                "execution.checkpointing.interval", shape.checkpointInterval(),
+"taskmanager.memory.network.min", "128m", "taskmanager.memory.network.max", "128m",
                 "restart-strategy.type", "fixed-delay",
                 "restart-strategy.fixed-delay.attempts", "20",
                 "restart-strategy.fixed-delay.delay", "200ms"));
     environment
         .fromSource(
             new DataGeneratorSource<>(
-                id -> id, Integer.MAX_VALUE, RateLimiterStrategy.perSecond(500), Types.LONG),
+                id -> id, Integer.MAX_VALUE, RateLimiterStrategy.perSecond(shape.rowsPerSecond()), Types.LONG),
             WatermarkStrategy.noWatermarks(),
             "ids")
         .map(formatter)
         .sinkTo(createSink(table, headers, new SimpleStringSerializer()))
-        .setParallelism(parallelism);
+        .setParallelism(shape.parallelism());
     return environment.executeAsync(table);
   }
 

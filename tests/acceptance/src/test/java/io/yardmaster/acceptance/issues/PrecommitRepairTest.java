@@ -45,6 +45,21 @@ class PrecommitRepairTest extends RepairFixture {
         .containsExactly("100");
   }
 
+  @Test
+  void keepsLoggedPrecommitAcrossSuccessiveDiskLosses() {
+    builder.putCoordinatorSetting("max_logged_load_bytes", "32MiB");
+    startCluster(3, CREATE_TABLE.formatted(1, 3));
+    long transactionId = stagePrecommit();
+
+    // This takes longer than the coordinator keeps its own copy.
+    replaceEveryDisk("t");
+    JsonNode reply = database.commitLoad(transactionId);
+
+    assertThat(database.trySql("SELECT count(*) FROM t WHERE v = k * 7919"))
+        .as("%s", reply)
+        .containsExactly("40000");
+  }
+
   private void replaceEveryDisk(String... tableNames) {
     for (Member node : cluster.getNodes()) {
       replaceDisk(node);

@@ -19,7 +19,7 @@ abstract class RepairFixture {
   /** Without the bugs, each of these repairs takes a few seconds. */
   static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
-  final TestCluster.Builder builder = TestCluster.builder().setCoordinatorCount(1);
+  final TestCluster.Builder builder = TestCluster.builder().setCoordinatorCount(1).putCoordinatorSetting("max_logged_load_bytes", "0");
   @AutoClose TestCluster testCluster;
   LocalCluster cluster;
   IssueDatabase database;
@@ -34,7 +34,7 @@ abstract class RepairFixture {
     return database.listReplicaNodes(cluster, "t");
   }
 
-  /** The rows exceed max_journaled_load_bytes, so only the nodes hold them. */
+  /** The rows exceed max_journaled_load_bytes and max_logged_load_bytes, so they are staged. */
   long stagePrecommit() {
     return database.loadRows(
         "t", joinRange(40_000, "\n", key -> key + "," + key * 7919), "two_phase_commit:true");

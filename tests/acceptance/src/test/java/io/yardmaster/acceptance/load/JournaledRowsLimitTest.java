@@ -21,7 +21,7 @@ class JournaledRowsLimitTest {
   private final CoordinatorClient client = TestCluster.getShared().getClient(0);
 
   @Test
-  void stagesLoadsOnNodesOnceJournalHoldsItsLimit() {
+  void logsLoadsOnNodesOnceJournalHoldsItsShare() {
     client.executeSql("CREATE DATABASE " + DATABASE);
     client.executeSql(
         "CREATE TABLE " + DATABASE + ".t (k INT, v STRING) DISTRIBUTED BY HASH(k) BUCKETS 1");
@@ -35,7 +35,7 @@ class JournaledRowsLimitTest {
     List<String> states =
         txnIds.stream().gather(Gatherers.mapConcurrent(CONCURRENCY, this::commitLoad)).toList();
 
-    assertThat(peakMebibytes).isBetween(15.0, 16.0);
+    assertThat(peakMebibytes).isBetween(12.0, 13.5);
     assertThat(states).containsOnly("VISIBLE");
     assertThat(client.executeSql("SELECT count(*) AS n FROM " + DATABASE + ".t"))
         .containsExactly(Map.of("n", String.valueOf(LOAD_COUNT)));

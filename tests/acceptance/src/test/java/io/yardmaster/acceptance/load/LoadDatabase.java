@@ -44,6 +44,10 @@ final class LoadDatabase {
     executeSql("CREATE DATABASE $db");
   }
 
+  String getName() {
+    return name;
+  }
+
   /** Runs {@code sql}, in which {@code $db} is this database, and returns each row as text. */
   @CanIgnoreReturnValue
   List<String> executeSql(String sql) {

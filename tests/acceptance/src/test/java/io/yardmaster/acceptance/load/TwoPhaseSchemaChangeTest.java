@@ -9,9 +9,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TwoPhaseSchemaChangeTest {
   private final LoadDatabase database = new LoadDatabase();
 
-  /** A small load is pre-committed in the journal, and a large one on the nodes. */
+  /** A small load is pre-committed in the journal, and a larger one in a redo log, and the largest is staged. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 20_000})
+  @ValueSource(ints = {1, 20_000, LoadDatabase.STREAMED_ROW_COUNT})
   void commitsRowsWithColumnsOfTheirPrecommit(int repeatCount) {
     database.executeSql(
         "CREATE TABLE $db.t (k INT, kept INT, replaced INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 2");
@@ -37,7 +37,7 @@ class TwoPhaseSchemaChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 20_000})
+  @ValueSource(ints = {1, 20_000, LoadDatabase.STREAMED_ROW_COUNT})
   void abortsWholePrecommitWhenPartitionIsDroppedWithForce(int repeatCount) {
     database.executeSql(
         "CREATE TABLE $db.t (k INT) UNIQUE KEY(k) PARTITION BY LIST(k) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2)) DISTRIBUTED BY HASH(k) BUCKETS 1");

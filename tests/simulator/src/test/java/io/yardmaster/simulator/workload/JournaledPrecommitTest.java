@@ -108,21 +108,21 @@ class JournaledPrecommitTest extends ScriptedFixture {
     assertCommitBecomesVisible(txnId);
   }
 
-  private long precommitRow() {
+  long precommitRow() {
     return loadRow(/* twoPhase= */ true).txnId();
   }
 
-  private CompletableFuture<TwoPhaseCommit.Result> startCommit(long txnId) {
+  CompletableFuture<TwoPhaseCommit.Result> startCommit(long txnId) {
     return new TwoPhaseCommit(getServices().loads())
         .commitTransaction(getServices().context().metadata().getTransaction(txnId));
   }
 
-  private void assertCommitBecomesVisible(long txnId) {
+  void assertCommitBecomesVisible(long txnId) {
     assertThat(getResult(startCommit(txnId)).state()).isEqualTo(TransactionState.VISIBLE);
     assertRowCount(2);
   }
 
-  private void assertRowCount(int rowCount) {
+  void assertRowCount(int rowCount) {
     scheduler.runFor(SETTLE_TIME);
     assertThat(countVisibleRows()).containsExactly(rowCount, rowCount, rowCount);
   }
