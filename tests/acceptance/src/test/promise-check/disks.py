@@ -117,7 +117,7 @@ def adopt_empty_tier():
     cluster.recover_journal(manifest_file)
 
 
-cluster.create_cluster()
+cluster.create_cluster(max_logged_load_bytes=0)
 cluster.start_cluster()
 if not HAS_REDO_LOGS:
     adopt_empty_tier()

@@ -14,7 +14,7 @@ MANIFEST = WORK_DIRECTORY / "manifest.jsonl"
 
 
 def adopt_tier():
-    cluster.create_cluster(max_concurrent_moves=0)
+    cluster.create_cluster(max_concurrent_moves=0, max_logged_load_bytes=0)
     cluster.start_members(NODES[:4])
     cluster.bootstrap_voters()
     cluster.wait_until(lambda: all(map(fetch_node_info, NODES[:4])), "the nodes' start")

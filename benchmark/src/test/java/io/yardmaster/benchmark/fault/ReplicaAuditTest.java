@@ -23,7 +23,11 @@ class ReplicaAuditTest {
   @Test
   void reportsStagedLaggingAndDivergentReplicas() throws IOException {
     try (TestCluster testCluster =
-        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
+        TestCluster.builder()
+            .putCoordinatorSetting("max_logged_load_bytes", "0")
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .start()) {
       LocalCluster cluster = testCluster.getCluster();
       List<Member> nodes = cluster.getNodes();
       ProbeTable table = ProbeTable.create(testCluster.getClient(0), "t");

@@ -31,9 +31,13 @@ class JournaledPrecommitExportTest {
 
   @BeforeEach
   void createTableAfterFinalCutOver() throws IOException {
-    fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3)
-// The rows of stagePrecommit exceed this, and those of logPrecommit do not.
-.putCoordinatorSetting("max_logged_load_bytes", "256KiB"));
+    fixture =
+        new CutOverFixture(
+            TestCluster.builder()
+                .setCoordinatorCount(1)
+                .setNodeCount(3)
+                // The rows of stagePrecommit exceed this, and those of logPrecommit do not.
+                .putCoordinatorSetting("max_logged_load_bytes", "256KiB"));
     fixture.adoptTier();
     fixture.getClient().executeSql("ALTER SYSTEM FINALIZE CUTOVER");
     fixture
@@ -159,7 +163,8 @@ class JournaledPrecommitExportTest {
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + editor.writeFile(manifestFile)).requireSuccess();
 
-    assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
+    assertRefused(
+        fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
 
     assertThat(fixture.getClient().fetchLoadState("freight", "lost")).isEqualTo("UNKNOWN");
@@ -170,7 +175,9 @@ class JournaledPrecommitExportTest {
   }
 
   private static String formatRows(int rowCount) {
-    return IntStream.range(0, rowCount).mapToObj("0\t%d\t1"::formatted).collect(Collectors.joining("\n"));
+    return IntStream.range(0, rowCount)
+        .mapToObj("0\t%d\t1"::formatted)
+        .collect(Collectors.joining("\n"));
   }
 
   private long stagePrecommit() {

@@ -74,7 +74,8 @@ class TabletCounterRecoveryTest {
                 .setCoordinatorCount(1)
                 .setNodeCount(3)
                 .putCoordinatorSetting("tablet_version_counters", "true")
-                .putCoordinatorSetting("max_journaled_load_bytes", "1").putCoordinatorSetting("max_logged_load_bytes", "0"));
+                .putCoordinatorSetting("max_journaled_load_bytes", "1")
+                .putCoordinatorSetting("max_logged_load_bytes", "0"));
     nodes = fixture.cluster.getNodes();
     manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.adoptTier();

@@ -265,7 +265,8 @@ public final class Load implements AutoCloseable {
     if (stream != null && stream.hasDeferredRows()) {
       stream.writeDeferredRows();
     }
-    long streamedRowCount = stream == null ? twoPhaseRows.getRowCount() : stream.getWrittenRowCount();
+    long streamedRowCount =
+        stream == null ? twoPhaseRows.getRowCount() : stream.getWrittenRowCount();
     RowAccounting.checkRowCounts(
         converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
     long parseNanos = context.getElapsedNanos(startNanos);
@@ -279,7 +280,8 @@ public final class Load implements AutoCloseable {
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
                     keyChecks.findNewKeyRule().isPresent() ? localStartTime : null,
-                    hasConcurrentArrivals), committer)
+                    hasConcurrentArrivals),
+                committer)
             : stream.commit(rows, keyChecks.describeKeys(label));
     memory.finishInput();
     return endWith(

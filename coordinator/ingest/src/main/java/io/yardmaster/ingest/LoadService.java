@@ -1,6 +1,5 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.ingest.transaction.LoadCommitter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -15,6 +14,8 @@ import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
+import io.yardmaster.ingest.precommit.PrecommitStore;
+import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -22,10 +23,9 @@ import io.yardmaster.ingest.transaction.BacklogExchange;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
-import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.transaction.LabelKey;
+import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.PartitionIndex;
@@ -103,12 +103,7 @@ public final class LoadService {
             new ReservingCommitter(memoryPool, localCommitter),
             memoryPool.getMaxGroupBytes());
     dispatcher =
-        new LoadDispatcher(
-            lookup,
-            forwarder,
-            groupCommitter,
-            directCommitter,
-            precommitStore);
+        new LoadDispatcher(lookup, forwarder, groupCommitter, directCommitter, precommitStore);
     secondPhaseCommitter =
         new SecondPhaseCommitter(
             context, new ReservingCommitter(memoryPool, forwarder), this.random);

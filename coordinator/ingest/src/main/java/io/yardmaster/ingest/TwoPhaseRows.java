@@ -1,22 +1,23 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.ingest.transaction.BufferedLoad;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.precommit.LoggedLoad;
+import io.yardmaster.ingest.precommit.PrecommitStore;
+import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.precommit.LoggedLoad;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import io.yardmaster.ingest.transaction.PartitionedRows;
-import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Moves the buffered rows of a two-phase {@link Load} into shared redo logs, for as long as the load
- * could share a version. Does nothing for other loads. Used by the load's thread.
+ * Moves the buffered rows of a two-phase {@link Load} into shared redo logs, for as long as the
+ * load could share a version. Does nothing for other loads. Used by the load's thread.
  */
 final class TwoPhaseRows implements AutoCloseable {
 
@@ -44,7 +45,8 @@ final class TwoPhaseRows implements AutoCloseable {
   boolean tryLogRows(RowBuffer buffer, WriteSchema schema, LongSupplier deadlineSupplier) {
     long rowBytes = getRowBytes() + buffer.getByteCount();
     isEnabled &=
-        store.canLogRows(log == null ? Math.max(rowBytes, memory.getExpectedInputBytes()) : rowBytes);
+        store.canLogRows(
+            log == null ? Math.max(rowBytes, memory.getExpectedInputBytes()) : rowBytes);
     if (!isEnabled) {
       return false;
     }
@@ -78,9 +80,7 @@ final class TwoPhaseRows implements AutoCloseable {
   CompletableFuture<LoadResult> commitLoad(BufferedLoad load, LoadCommitter committer) {
     LoggedLoad committed = log;
     log = null;
-    return committed == null
-        ? committer.commitLoad(load)
-        : store.commitLoggedLoad(committed, load);
+    return committed == null ? committer.commitLoad(load) : store.commitLoggedLoad(committed, load);
   }
 
   @Override

@@ -24,7 +24,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs loads that need versions of their own against the compaction model, in virtual time. */
 class UngroupedRateLimitTest {
   private final FakeCluster cluster =
-      new FakeCluster(3, 3, Settings.DEFAULTS.with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0").with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "0"));
+      new FakeCluster(
+          3,
+          3,
+          Settings.DEFAULTS
+              .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0")
+              .with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "0"));
   private final Table table = cluster.master.createTable(2, 1, cluster.random);
   private final List<String> refusals = new ArrayList<>();
   private int loadCount;

@@ -1,16 +1,16 @@
 package io.yardmaster.metadata;
 
-import io.yardmaster.metadata.proto.CommitOrBuilder;
-import io.yardmaster.metadata.proto.LoggedRows;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.CommitOrBuilder;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 
 /**
- * A journaled pre-commit has its rows in the image or in {@link SharedRedoLogs}, and no staged rowset. Its second phase
- * writes them in a transaction that other second phases share, and that transaction's commit is its
- * decision. See journal/shared-two-phase-loads.md.
+ * A journaled pre-commit has its rows in the image or in {@link SharedRedoLogs}, and no staged
+ * rowset. Its second phase writes them in a transaction that other second phases share, and that
+ * transaction's commit is its decision. See journal/shared-two-phase-loads.md.
  */
 public final class JournaledPrecommits {
   /** Bounds the heap that the image spends on them (S12). It decides the outcome of records. */

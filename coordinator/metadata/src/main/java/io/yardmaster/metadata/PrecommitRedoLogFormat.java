@@ -1,7 +1,5 @@
 package io.yardmaster.metadata;
 
-import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.protocol.Plan;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -10,9 +8,11 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ColumnVector;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.Expression;
 import io.yardmaster.protocol.ExpressionNode;
 import io.yardmaster.protocol.Literal;
+import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.TypeKind;
 import java.io.ByteArrayOutputStream;
@@ -29,8 +29,8 @@ import java.util.function.Consumer;
  *
  * <p>A row is a segment of a stream of length-delimited messages, in Base64 because a node stores
  * only UTF-8. Stream {@link #HEADER_STREAM_ID} has the {@code WriteRowsRequest} without items. The
- * stream with a tablet's id has that tablet's {@code WriteItem}s in sequence order. One of the {@link
- * SharedRedoLogs} has parts of the streams of {@code LoggedRows} instead.
+ * stream with a tablet's id has that tablet's {@code WriteItem}s in sequence order. One of the
+ * {@link SharedRedoLogs} has parts of the streams of {@code LoggedRows} instead.
  */
 public final class PrecommitRedoLogFormat {
   public static final long HEADER_STREAM_ID = 0;
@@ -142,7 +142,10 @@ public final class PrecommitRedoLogFormat {
       long tabletId, long replicaId, long version, PlanNode.Scan scan) {
     Plan.Builder plan = Plan.newBuilder();
     plan.addNodesBuilder().setScan(scan);
-    plan.addScanReplicasBuilder().addTabletIds(tabletId).addReplicaIds(replicaId).addVersions(version);
+    plan.addScanReplicasBuilder()
+        .addTabletIds(tabletId)
+        .addReplicaIds(replicaId)
+        .addVersions(version);
     return ExecuteFragmentRequest.newBuilder().setPlan(plan).setInlineFirstPage(true);
   }
 

@@ -15,8 +15,8 @@ import java.util.Optional;
  * the master repeats them to a replica that lacks the staged rowset.
  *
  * <p>These partitions are in the image, but their table is not in the catalog, so no statement can
- * name them. Replay purges one as soon as its transaction is visible or can no longer commit.
- * The table also has the {@link SharedRedoLogs}.
+ * name them. Replay purges one as soon as its transaction is visible or can no longer commit. The
+ * table also has the {@link SharedRedoLogs}.
  */
 public final class PrecommitRedoLogs {
   /** No journal allocates this id, which is the highest exact JSON integer. */

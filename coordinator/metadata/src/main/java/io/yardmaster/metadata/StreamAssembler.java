@@ -1,11 +1,12 @@
 package io.yardmaster.metadata;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.Page;
 import java.util.HashMap;
 import java.util.Map;
-import io.yardmaster.protocol.Page;
-import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
+
 /** Puts the scanned segments of one stream of a redo log in order (Q1). Not thread-safe. */
 public final class StreamAssembler {
 

@@ -1,16 +1,15 @@
 package io.yardmaster.flink;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.yardmaster.testing.MetricsPage;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
 import java.io.File;
 import java.nio.file.Files;
@@ -39,6 +38,7 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -66,7 +66,8 @@ class FlinkConnectorTest {
     }
   }
 
-  private record JobShape(String columns, int parallelism, String checkpointInterval, int rowsPerSecond) {}
+  private record JobShape(
+      String columns, int parallelism, String checkpointInterval, int rowsPerSecond) {}
 
   @BeforeAll
   static void startCluster() {
@@ -113,7 +114,8 @@ class FlinkConnectorTest {
   @Test
   void loadsEachRowOnceWhenMasterIsKilled() throws Exception {
     RowFormatter formatter = new RowFormatter("%d", directory.resolve("fail").toFile());
-    killMasterDuringJob("master_failure", startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
+    killMasterDuringJob(
+        "master_failure", startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
   }
 
   /** A writer sends about 200 KB in each checkpoint, which waits in a shared redo log. */
@@ -144,7 +146,8 @@ class FlinkConnectorTest {
 
   /** Cancels {@code job}, and returns a coordinator that was not killed. */
   @CanIgnoreReturnValue
-  private static CoordinatorClient killMasterDuringJob(String table, JobClient job) throws Exception {
+  private static CoordinatorClient killMasterDuringJob(String table, JobClient job)
+      throws Exception {
     LocalCluster members = cluster.getCluster();
     try {
       awaitMoreRows(cluster.getClient(0), table);
@@ -233,7 +236,11 @@ class FlinkConnectorTest {
   private static JobClient startJob(
       String table, int parallelism, RowFormatter formatter, Map<String, String> headers)
       throws Exception {
-    return startJob(table, new JobShape("id BIGINT", parallelism, "500ms", /* rowsPerSecond= */ 500), formatter, headers);
+    return startJob(
+        table,
+        new JobShape("id BIGINT", parallelism, "500ms", /* rowsPerSecond= */ 500),
+        formatter,
+        headers);
   }
 
   private static JobClient startJob(
@@ -247,15 +254,25 @@ class FlinkConnectorTest {
     StreamExecutionEnvironment environment =
         createEnvironment(
             Map.of(
-                "execution.checkpointing.interval", shape.checkpointInterval(),
-"taskmanager.memory.network.min", "128m", "taskmanager.memory.network.max", "128m",
-                "restart-strategy.type", "fixed-delay",
-                "restart-strategy.fixed-delay.attempts", "20",
-                "restart-strategy.fixed-delay.delay", "200ms"));
+                "execution.checkpointing.interval",
+                shape.checkpointInterval(),
+                "taskmanager.memory.network.min",
+                "128m",
+                "taskmanager.memory.network.max",
+                "128m",
+                "restart-strategy.type",
+                "fixed-delay",
+                "restart-strategy.fixed-delay.attempts",
+                "20",
+                "restart-strategy.fixed-delay.delay",
+                "200ms"));
     environment
         .fromSource(
             new DataGeneratorSource<>(
-                id -> id, Integer.MAX_VALUE, RateLimiterStrategy.perSecond(shape.rowsPerSecond()), Types.LONG),
+                id -> id,
+                Integer.MAX_VALUE,
+                RateLimiterStrategy.perSecond(shape.rowsPerSecond()),
+                Types.LONG),
             WatermarkStrategy.noWatermarks(),
             "ids")
         .map(formatter)

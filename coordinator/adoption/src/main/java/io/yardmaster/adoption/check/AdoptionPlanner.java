@@ -212,7 +212,11 @@ public final class AdoptionPlanner {
           listed.id(),
           ObservedPartition.joinReplicas(manifest.getTableOf(listed), partition, replicas));
     }
-    TargetState target = redoLogs.removeLostPrecommits(TargetState.fromManifest(manifest, partitions), manifest.cluster(), this::reportLostRedoLog);
+    TargetState target =
+        redoLogs.removeLostPrecommits(
+            TargetState.fromManifest(manifest, partitions),
+            manifest.cluster(),
+            this::reportLostRedoLog);
     if (!recover) {
       return target;
     }

@@ -1,14 +1,5 @@
 package io.yardmaster.adoption.check;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.yardmaster.protocol.ReplicaInfo;
-import java.util.Set;
-import io.yardmaster.metadata.SharedRedoLogs;
-import java.util.stream.Stream;
-import io.yardmaster.metadata.proto.TransactionStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -17,16 +8,25 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
 /**

@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -9,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
 import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
+import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
 import io.yardmaster.adoption.manifest.ManifestLine.JobLine;
 import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;

@@ -1,11 +1,9 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.metadata.proto.LoggedRows;
-import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
+import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
 import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
@@ -23,11 +21,13 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.Staging;
@@ -198,7 +198,10 @@ record ManifestEncoder(MetadataImage image) {
             .map(
                 write ->
                     new VersionEntry(
-                        write.getPartitionId(), write.getVersion(), write.getBucketsList(), transaction.hasLoggedRows() ? write.getRowCount() : 0))
+                        write.getPartitionId(),
+                        write.getVersion(),
+                        write.getBucketsList(),
+                        transaction.hasLoggedRows() ? write.getRowCount() : 0))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
         PrecommitRedoLogs.findRedoLog(image, status.getTxnId()).map(Partition::id).orElse(0L),

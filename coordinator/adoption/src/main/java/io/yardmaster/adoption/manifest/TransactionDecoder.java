@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.metadata.proto.LoggedRows;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +14,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.JournaledRows;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;

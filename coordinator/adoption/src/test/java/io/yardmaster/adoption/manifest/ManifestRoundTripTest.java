@@ -84,6 +84,8 @@ class ManifestRoundTripTest {
           // nodes.
           "ClusterState.precommit_redo_logs",
           "ImageEntry.precommit_redo_log",
+          // An import needs their redo logs from the nodes. JournaledPrecommitExportTest has those.
+          "UnfinishedTransaction.logged_rows",
           // The master builds indexes again.
           "TableEntry.companions",
           "PartitionDefinition.companion_id",

@@ -1,30 +1,31 @@
 package io.yardmaster.ingest.precommit;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.protocol.FragmentReply;
-import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.MetadataImage;
-import java.util.Optional;
-import io.yardmaster.protocol.Page;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogFormat;
-import java.util.random.RandomGenerator;
 import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.proto.ReplicaState;
-import io.yardmaster.protocol.Request;
 import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.StreamAssembler;
 import io.yardmaster.metadata.Tablet;
-import io.yardmaster.cluster.topology.Topology;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.protocol.FragmentReply;
+import io.yardmaster.protocol.Page;
+import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.TrafficClass;
-import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.common.YardmasterException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
 /**
  * Reads one extent of a stream from any replica that serves it.
  *

@@ -1,22 +1,22 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.ingest.transaction.BufferedLoad;
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.ingest.transaction.CommitOptions;
-import java.util.Map;
-import io.yardmaster.ingest.transaction.PartitionedRows;
-import java.util.TreeMap;
-import io.yardmaster.ingest.transaction.WriteSchema;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.JournaledRows;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.ColumnBatch;
 import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Converts a two-phase load to the rows of a journaled pre-commit, and those back to a load. */
 public final class JournaledRowsCodec {
@@ -32,7 +32,10 @@ public final class JournaledRowsCodec {
         .toByteString();
   }
 
-  /** Returns the load that commits {@code precommit}, without the rows of purged partitions. If the rows are logged, it has only their size; see {@link PrecommitStore#createRowLoader}. */
+  /**
+   * Returns the load that commits {@code precommit}, without the rows of purged partitions. If the
+   * rows are logged, it has only their size; see {@link PrecommitStore#createRowLoader}.
+   */
   public static BufferedLoad decodeSecondPhase(
       UnfinishedTransaction precommit, MetadataImage image, long attemptId, long deadlineNanos) {
     TransactionStatus status = precommit.getStatus();
@@ -47,9 +50,12 @@ public final class JournaledRowsCodec {
             table.definition().getDistribution().getColumnIdsList());
     return new BufferedLoad(
         schema,
-        precommit.hasLoggedRows() ? new PartitionedRows(new TreeMap<>(), precommit.getLoggedRows().getRowBytes()) : PartitionedRows.decode(
-            schema,
-            Maps.filterKeys(rows.getBatchesByPartitionIdMap(), image.partitions()::containsKey)),
+        precommit.hasLoggedRows()
+            ? new PartitionedRows(new TreeMap<>(), precommit.getLoggedRows().getRowBytes())
+            : PartitionedRows.decode(
+                schema,
+                Maps.filterKeys(
+                    rows.getBatchesByPartitionIdMap(), image.partitions()::containsKey)),
         LoadLabel.newBuilder()
             .setLabel(status.getFirstLabel())
             .setAttemptId(attemptId)

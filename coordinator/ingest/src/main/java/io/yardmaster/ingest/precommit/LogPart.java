@@ -1,8 +1,9 @@
 package io.yardmaster.ingest.precommit;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import io.yardmaster.metadata.proto.LoggedRows;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * The bytes of a stream from {@code byteOffset}, on their way into a {@link SharedLog}.
  *

@@ -1,17 +1,18 @@
 package io.yardmaster.ingest.precommit;
 
-import com.google.protobuf.ByteString;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import com.google.protobuf.ByteString;
 import io.yardmaster.common.Futures;
-import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.ingest.transaction.PartitionedRows;
-import java.util.SortedMap;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import java.util.TreeMap;
 import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.proto.LoggedRows;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /**
  * The rows that an open two-phase load has moved into shared redo logs. They are written while its
  * body still arrives, so that its checkpoint waits only for the last ones. Used by the load's
@@ -111,7 +112,8 @@ public final class LoggedLoad implements AutoCloseable {
     rowBytes += rows.byteCount();
     effects = effects.plus(WriteEffects.ofRows(schema, rows, context.getImage()));
     rows.partitions()
-        .forEach((id, batch) -> rowCountsByPartitionId.merge(id, (long) batch.getRowCount(), Long::sum));
+        .forEach(
+            (id, batch) -> rowCountsByPartitionId.merge(id, (long) batch.getRowCount(), Long::sum));
     return isCached;
   }
 

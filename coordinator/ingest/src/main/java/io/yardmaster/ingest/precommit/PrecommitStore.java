@@ -1,37 +1,38 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.admission.Budget;
-import io.yardmaster.ingest.transaction.BufferedLoad;
-import io.yardmaster.metadata.proto.Commit;
-import io.yardmaster.ingest.transaction.CommitDecision;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.JournaledPrecommits;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
-import io.yardmaster.metadata.proto.LoggedRows;
-import java.util.function.LongPredicate;
-import java.util.Map;
-import com.google.common.collect.Maps;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteEffects;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
-import java.util.random.RandomGenerator;
-import io.yardmaster.admission.Reservation;
-import io.yardmaster.common.Settings;
-import io.yardmaster.metadata.SharedRedoLogs;
-import java.util.function.Supplier;
-import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.ingest.transaction.WriteEffects;
-import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.common.YardmasterException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
 /**
  * Decides where the rows of a two-phase load wait: in the journal, in {@link SharedRedoLogs}, or
  * staged on their tablets. The first two make it one of the {@link JournaledPrecommits}, which
@@ -108,7 +109,8 @@ public final class PrecommitStore implements LoadCommitter {
     SharedLogWriter writer =
         writersByReplicationFactor.computeIfAbsent(
             replicationFactor, _ -> new SharedLogWriter(context));
-    return new LoggedLoad(context, writer, cache, reader, schema, random.nextLong(1, MAX_STREAM_ID));
+    return new LoggedLoad(
+        context, writer, cache, reader, schema, random.nextLong(1, MAX_STREAM_ID));
   }
 
   /** Pre-commits a load that has all its rows in memory. */
@@ -130,7 +132,8 @@ public final class PrecommitStore implements LoadCommitter {
         commit.getRows().size() <= maxJournaledBytes
             && JournaledPrecommits.hasCapacity(image.cluster(), commit);
     if (canLogRows(load.rows().byteCount())
-        && (!fitsJournal || image.cluster().getJournaledPrecommitBytes() > MAX_INLINE_TOTAL_BYTES)) {
+        && (!fitsJournal
+            || image.cluster().getJournaledPrecommitBytes() > MAX_INLINE_TOTAL_BYTES)) {
       return commitLoggedLoad(openLog(load.schema()), load);
     }
     return fitsJournal
@@ -197,7 +200,10 @@ public final class PrecommitStore implements LoadCommitter {
 
   /** Commits {@code load} with {@code rows} in place of its own. */
   private CompletableFuture<LoadResult> commitLoggedRows(
-      BufferedLoad load, LoggedRows rows, LongPredicate isPartitionSelected, LoadCommitter committer) {
+      BufferedLoad load,
+      LoggedRows rows,
+      LongPredicate isPartitionSelected,
+      LoadCommitter committer) {
     Reservation reservation = memory.reserveRows(load.schema().tableId(), rows.getRowBytes());
     return reader
         .readStream(rows)
@@ -227,7 +233,9 @@ public final class PrecommitStore implements LoadCommitter {
     return commit;
   }
 
-  /** Calls {@code staging} if replay refuses {@code commit} for a cause that does not apply to it. */
+  /**
+   * Calls {@code staging} if replay refuses {@code commit} for a cause that does not apply to it.
+   */
   private CompletableFuture<LoadResult> proposePrecommit(
       Commit.Builder commit, BufferedLoad load, Supplier<CompletableFuture<LoadResult>> staging) {
     return LoadTransaction.allocateTxnId(context)

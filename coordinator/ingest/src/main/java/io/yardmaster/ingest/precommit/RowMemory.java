@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.precommit;
 
 import io.yardmaster.admission.Reservation;
+
 /** Accounts for rows that are read back from a redo log, and so belong to no open load. */
 @FunctionalInterface
 public interface RowMemory {

@@ -1,13 +1,14 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.admission.Budget;
-import com.google.protobuf.ByteString;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import io.yardmaster.ingest.transaction.TransactionContext;
+
 /**
  * The streams that this coordinator has logged, until their second phases take them. An entry is
  * only a copy, and may be missing. Thread-safe.

@@ -1,21 +1,22 @@
 package io.yardmaster.ingest.precommit;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import java.util.ArrayList;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import java.util.function.Consumer;
-import java.io.IOException;
-import io.yardmaster.metadata.proto.JournaledRows;
-import java.util.List;
-import java.util.function.LongPredicate;
-import com.google.common.collect.Maps;
-import io.yardmaster.ingest.transaction.PartitionedRows;
-import java.io.UncheckedIOException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdDecompressCtx;
+import io.yardmaster.metadata.proto.JournaledRows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
 /** The stream of {@code LoggedRows}, which is part of the stored format. */
 final class RowStreamCodec {
 

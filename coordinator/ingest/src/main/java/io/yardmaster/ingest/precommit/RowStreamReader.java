@@ -1,20 +1,21 @@
 package io.yardmaster.ingest.precommit;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.Counter;
-import java.time.Duration;
-import io.yardmaster.metadata.proto.IdBlock;
-import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
-import java.util.Optional;
-import io.yardmaster.rpc.PeerTrafficClass;
-import java.util.random.RandomGenerator;
-import io.yardmaster.rpc.RpcMethod;
-import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.ingest.proto.TakeStreamReply;
 import io.yardmaster.ingest.proto.TakeStreamRequest;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.rpc.PeerTrafficClass;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
 /**
  * Reads the stream of {@link LoggedRows}: from the memory of the coordinator that wrote it, or else
  * from the nodes. Its futures fail with {@code REPLICA_UNAVAILABLE}. Thread-safe.

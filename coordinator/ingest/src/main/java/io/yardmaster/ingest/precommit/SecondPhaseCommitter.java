@@ -1,12 +1,12 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.common.Backoff;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.common.Backoff;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TransactionState;

@@ -1,29 +1,30 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.metadata.proto.Abort;
-import io.yardmaster.ingest.transaction.CommitDecision;
-import io.yardmaster.ingest.transaction.CommitOptions;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
-import java.util.List;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
-import io.yardmaster.metadata.proto.LoggedRows;
-import org.jspecify.annotations.Nullable;
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.ingest.transaction.PrecommitRedoLogPlacement;
 import io.yardmaster.ingest.transaction.PrecommitRedoLogWriter;
-import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
-import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogFormat;
+import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
+import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One of the {@link SharedRedoLogs} that this coordinator writes, from its creation until it is
  * sealed. It has one write in flight, and ends with a failed one, so its versions have no gap. Runs
@@ -98,7 +99,8 @@ final class SharedLog {
         partitionId
             .thenComposeAsync(
                 id -> commitParts(id, parts, deadlineNanos), context.getRowExecutor(writeBytes))
-            .thenCompose(decision -> decision.findSharedResult().orElseThrow(decision::createFailure));
+            .thenCompose(
+                decision -> decision.findSharedResult().orElseThrow(decision::createFailure));
     EventLoop.Cancellable timer =
         context
             .loop()
@@ -174,7 +176,9 @@ final class SharedLog {
     sealIfUnused();
   }
 
-  /** An open load has parts in it that no pre-commit names yet, and a sealed log could lose them. */
+  /**
+   * An open load has parts in it that no pre-commit names yet, and a sealed log could lose them.
+   */
   private void sealIfUnused() {
     if (isRetired && userCount == 0) {
       txnId.thenAccept(

@@ -1,22 +1,23 @@
 package io.yardmaster.ingest.precommit;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.yardmaster.common.Backoff;
-import java.util.concurrent.CompletableFuture;
+import com.google.common.primitives.Longs;
 import io.micrometer.core.instrument.Counter;
-import java.util.Deque;
-import java.time.Duration;
+import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
-import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.proto.LoggedRows;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Appends the parts of many loads to {@link SharedLog}s of one replication factor, in shared
  * transactions. After any failure it writes them to another log. Thread-safe.
@@ -140,7 +141,8 @@ final class SharedLogWriter {
       try {
         context.guard().checkPartitions(List.of(partitionId));
         logs.add(
-            new SharedLog(context, PartitionGuard.getLivePartition(context.getImage(), partitionId)));
+            new SharedLog(
+                context, PartitionGuard.getLivePartition(context.getImage(), partitionId)));
         return Optional.of(logs.getLast());
       } catch (YardmasterException e) {
         parts.removeFirst().result().completeExceptionally(e);

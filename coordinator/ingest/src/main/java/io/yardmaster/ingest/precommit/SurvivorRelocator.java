@@ -1,26 +1,27 @@
 package io.yardmaster.ingest.precommit;
 
-import java.util.stream.Collectors;
-import io.yardmaster.metadata.proto.Command;
-import java.util.concurrent.CompletableFuture;
+import com.google.common.collect.Sets;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.ingest.transaction.PartitionGuard;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.ingest.transaction.PartitionGuard;
-import io.yardmaster.metadata.proto.PrecommitRedoLog;
-import io.yardmaster.admission.Reservation;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
+
 /**
  * Copies the pre-commits that outlive their neighbors out of sealed redo logs, which can then be
  * dropped. The copies share logs only with each other, so an abandoned load is rarely copied twice.
@@ -117,7 +118,8 @@ final class SurvivorRelocator {
     SharedLogWriter writer =
         writersByReplicationFactor.computeIfAbsent(
             partition.layout().getReplicationFactor(), _ -> new SharedLogWriter(context));
-    Reservation reservation = memory.reserveRows(partition.tableId(), SharedRedoLogs.sumBytes(rows));
+    Reservation reservation =
+        memory.reserveRows(partition.tableId(), SharedRedoLogs.sumBytes(rows));
     CompletableFuture<Void> released = new CompletableFuture<>();
     CompletableFuture<LoggedRows.Extent> copy = new CompletableFuture<>();
     return reader

@@ -1,7 +1,5 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +8,8 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ReplicaResult;

@@ -1,14 +1,14 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.metadata.proto.Command;
-import java.util.concurrent.CompletableFuture;
-import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Outcome;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -34,7 +34,8 @@ public final class PrecommitRedoLogPlacement {
         .getCreatePrecommitRedoLogBuilder()
         .setTxnId(txnId)
         .setPartitionId(partitionId)
-        .setBucket(chooseBucket(layout, txnId, context.cluster().health().getStatus().getNodesList()))
+        .setBucket(
+            chooseBucket(layout, txnId, context.cluster().health().getStatus().getNodesList()))
         .setIsShared(isShared);
     return context.cluster().master().execute(command.build()).thenApply(Outcome::getObjectId);
   }

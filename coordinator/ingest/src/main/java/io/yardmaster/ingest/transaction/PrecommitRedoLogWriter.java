@@ -10,7 +10,6 @@ import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
@@ -93,7 +92,8 @@ public final class PrecommitRedoLogWriter {
   private CompletableFuture<Target> createTarget(long partitionId, TabletLayout layout) {
     WriteSchema schema =
         WriteSchema.ofAllColumns(PrecommitRedoLogs.createTable(/* replicationFactor= */ 1));
-    return PrecommitRedoLogPlacement.createRedoLog(context, txnId, partitionId, layout, /* isShared= */ false)
+    return PrecommitRedoLogPlacement.createRedoLog(
+            context, txnId, partitionId, layout, /* isShared= */ false)
         .thenCombineAsync(
             LoadTransaction.begin(context, kind, schema, /* twoPhase= */ false),
             Target::new,
@@ -158,14 +158,15 @@ public final class PrecommitRedoLogWriter {
       byteCount += rows.getLast().data().size();
     }
     return CompletableFuture.supplyAsync(
-        () -> createChunk(open.partitionId(), rows),
-        context.getRowExecutor(byteCount));
+        () -> createChunk(open.partitionId(), rows), context.getRowExecutor(byteCount));
   }
 
   private void splitMessage(QueuedMessage queued) {
     ByteString bytes = PrecommitRedoLogFormat.encodeMessage(queued.message());
     long streamSize = sizesByStreamId.getOrDefault(queued.streamId(), 0L);
-    segments.addAll(PrecommitRedoLogFormat.splitIntoSegments(queued.streamId(), streamSize, bytes, PrecommitRedoLogFormat.MAX_SEGMENT_BYTES));
+    segments.addAll(
+        PrecommitRedoLogFormat.splitIntoSegments(
+            queued.streamId(), streamSize, bytes, PrecommitRedoLogFormat.MAX_SEGMENT_BYTES));
     sizesByStreamId.put(queued.streamId(), streamSize + bytes.size());
   }
 

@@ -102,7 +102,8 @@ public record TransactionContext(
   }
 
   /** Waits, up to the publish timeout, until a committed transaction is visible (S7). */
-  public CompletableFuture<LoadResult> awaitResult(long txnId, TransactionState state, boolean duplicate) {
+  public CompletableFuture<LoadResult> awaitResult(
+      long txnId, TransactionState state, boolean duplicate) {
     if (state != TransactionState.COMMITTED) {
       return CompletableFuture.completedFuture(new LoadResult(txnId, state, duplicate));
     }

@@ -14,7 +14,8 @@ import java.util.Map;
  */
 public record WriteEffects(
     Map<Long, Double> sumBounds, boolean deletesRows, Map<Long, TabletPredicates> predicates) {
-  public static final WriteEffects NONE = new WriteEffects(Map.of(), /* deletesRows= */ false, Map.of());
+  public static final WriteEffects NONE =
+      new WriteEffects(Map.of(), /* deletesRows= */ false, Map.of());
 
   public static WriteEffects ofRows(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
     return new WriteEffects(

@@ -1,12 +1,12 @@
 package io.yardmaster.master.member;
 
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import com.google.common.collect.Iterators;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;

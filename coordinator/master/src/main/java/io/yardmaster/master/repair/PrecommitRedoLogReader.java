@@ -1,29 +1,24 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.metadata.StreamAssembler;
 import com.google.protobuf.ByteString;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogFormat;
-import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.StreamAssembler;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ReplicaState;
-import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.FragmentReply;
 import io.yardmaster.protocol.Page;
-import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -83,11 +78,16 @@ final class PrecommitRedoLogReader {
     }
 
     void start() {
-      PlanNode.Scan scan = PrecommitRedoLogFormat.createScan(streamId, byteOffset, byteOffset + WINDOW_BYTES);
-      Request.Builder request = masterContext.newRequest(source.nodeId()).setExecuteFragment(
-          PrecommitRedoLogFormat.createFragment(tabletId, source.id(), PrecommitRedoLogs.VERSION, scan)
-          .setQueryId(queryId)
-          .setTimeoutMillis(TIMEOUT.toMillis()));
+      PlanNode.Scan scan =
+          PrecommitRedoLogFormat.createScan(streamId, byteOffset, byteOffset + WINDOW_BYTES);
+      Request.Builder request =
+          masterContext
+              .newRequest(source.nodeId())
+              .setExecuteFragment(
+                  PrecommitRedoLogFormat.createFragment(
+                          tabletId, source.id(), PrecommitRedoLogs.VERSION, scan)
+                      .setQueryId(queryId)
+                      .setTimeoutMillis(TIMEOUT.toMillis()));
       masterContext.callNode(
           request, TrafficClass.QUERY, TIMEOUT, reply -> addPage(reply.getExecuteFragment()));
     }

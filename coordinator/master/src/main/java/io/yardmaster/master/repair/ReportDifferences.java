@@ -1,7 +1,7 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.protocol.ReplicaInfo;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,6 +1,5 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
@@ -10,6 +9,7 @@ import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.transaction.Publication.Phase;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.TransactionTables;

@@ -1,6 +1,5 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.SharedRedoLogs;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -11,6 +10,7 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TableNameCheck;
 import io.yardmaster.metadata.TabletLayout;

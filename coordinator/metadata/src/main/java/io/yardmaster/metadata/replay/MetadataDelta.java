@@ -1,8 +1,5 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.proto.PrecommitRedoLog;
-import io.yardmaster.metadata.proto.LoggedRows;
 import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
@@ -12,6 +9,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.history.TransactionStore;
@@ -19,8 +17,10 @@ import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.OutdatedReplicas;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;

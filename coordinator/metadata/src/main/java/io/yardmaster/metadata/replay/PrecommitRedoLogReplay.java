@@ -1,9 +1,5 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.metadata.proto.ClusterState;
-import io.yardmaster.metadata.proto.LoggedRows;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
@@ -12,12 +8,16 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +45,11 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
     int index = PrecommitRedoLogs.findIndex(delta.cluster, txnId);
     require(index < 0, ErrorCode.INVALID_ARGUMENT, "txnId=%d already has a backup", txnId);
     PrecommitRedoLog redoLog =
-        PrecommitRedoLog.newBuilder().setTxnId(txnId).setPartitionId(delta.allocateIds(1)).setIsShared(command.getIsShared()).build();
+        PrecommitRedoLog.newBuilder()
+            .setTxnId(txnId)
+            .setPartitionId(delta.allocateIds(1))
+            .setIsShared(command.getIsShared())
+            .build();
     TabletLayout layout =
         copyPlacement(delta.getPartition(command.getPartitionId()).layout(), command.getBucket());
     delta.putPartition(
@@ -63,7 +67,9 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
     PrecommitRedoLog redoLog = delta.cluster.getPrecommitRedoLogs(index);
     ClusterState.Builder cluster;
     if (redoLog.getReferenceCount() > 0) {
-      cluster = delta.cluster.toBuilder().setPrecommitRedoLogs(index, redoLog.toBuilder().setIsSealed(true));
+      cluster =
+          delta.cluster.toBuilder()
+              .setPrecommitRedoLogs(index, redoLog.toBuilder().setIsSealed(true));
     } else {
       delta.purgePartition(redoLog.getPartitionId());
       cluster = delta.cluster.toBuilder().removePrecommitRedoLogs(index);

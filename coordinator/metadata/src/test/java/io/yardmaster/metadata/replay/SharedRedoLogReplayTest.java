@@ -1,23 +1,23 @@
 package io.yardmaster.metadata.replay;
 
-import com.google.protobuf.ByteString;
-import io.yardmaster.metadata.proto.Commit;
-import io.yardmaster.metadata.snapshot.ImageDecoder;
-import io.yardmaster.metadata.snapshot.ImageEncoder;
-import io.yardmaster.metadata.proto.JournalRecord;
-import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.PrecommitRedoLog;
-import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.SharedRedoLogs;
-import org.junit.jupiter.api.Test;
-import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.TransactionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SharedRedoLogReplayTest extends ReplayTestBase {
 
@@ -89,7 +89,8 @@ class SharedRedoLogReplayTest extends ReplayTestBase {
     abort(getLogTxnId(purgedCopy));
 
     Outcome otherStream = relocateRows(txnId, copy.toBuilder().setStreamId(8).build());
-    Outcome otherSize = relocateRows(txnId, copy.toBuilder().addExtents(copy.getExtents(0)).build());
+    Outcome otherSize =
+        relocateRows(txnId, copy.toBuilder().addExtents(copy.getExtents(0)).build());
     Outcome purged = relocateRows(txnId, purgedCopy);
     abort(txnId);
     Outcome decided = relocateRows(txnId, copy);

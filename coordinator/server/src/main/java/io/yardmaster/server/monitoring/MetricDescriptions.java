@@ -41,6 +41,10 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.journal.snapshot" ->
           "Disk space of the journal's snapshots, with the labels";
       case "yardmaster.load.duration" -> "Time from the start of a load to its outcome, by status";
+      case "yardmaster.load.redo.log.bytes" ->
+          "Compressed rows of two-phase loads that were written to shared redo logs.";
+      case "yardmaster.load.redo.log.reads" ->
+          "Reads of a logged pre-commit's rows, by source: memory, peer or nodes.";
       case "yardmaster.load.second.phase" ->
           "Time from a two-phase load's commit request to its visibility";
       case "yardmaster.load.phase" -> "Time that successful loads spent in each phase";

@@ -20,7 +20,7 @@ class KeyConflictTest {
   private static final String LONG_VALUE = "x".repeat(1_000_000);
   private static final int STRING_COLUMN_COUNT = 18;
 
-  /** The larger update is staged. */
+  /** The larger update is logged. */
   @ParameterizedTest
   @ValueSource(ints = {1, 12_000})
   void deletesOtherKeyBesidePrecommit(int updatedKeyCount) {

@@ -37,6 +37,7 @@ class OutdatedJournalTest {
   void startCluster() {
     cluster =
         TestCluster.builder()
+            .putCoordinatorSetting("max_logged_load_bytes", "0")
             .setCoordinatorCount(1)
             .setNodeCount(1)
             .putCoordinatorSetting("watermark_directory", directory.resolve("watermark").toString())

@@ -19,7 +19,10 @@ abstract class RepairFixture {
   /** Without the bugs, each of these repairs takes a few seconds. */
   static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
-  final TestCluster.Builder builder = TestCluster.builder().setCoordinatorCount(1).putCoordinatorSetting("max_logged_load_bytes", "0");
+  final TestCluster.Builder builder =
+      TestCluster.builder()
+          .setCoordinatorCount(1)
+          .putCoordinatorSetting("max_logged_load_bytes", "0");
   @AutoClose TestCluster testCluster;
   LocalCluster cluster;
   IssueDatabase database;

@@ -1,18 +1,19 @@
 package io.yardmaster.acceptance.load;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.yardmaster.testing.MetricsPage;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.yardmaster.testing.TestCluster;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.testing.MetricsPage;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two-phase loads whose rows go to shared redo logs while their bodies arrive. */
 class LoggedPrecommitTest {

@@ -9,7 +9,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TwoPhaseSchemaChangeTest {
   private final LoadDatabase database = new LoadDatabase();
 
-  /** A small load is pre-committed in the journal, and a larger one in a redo log, and the largest is staged. */
+  /**
+   * A small load is pre-committed in the journal, and a larger one in a redo log, and the largest
+   * is staged.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 20_000, LoadDatabase.STREAMED_ROW_COUNT})
   void commitsRowsWithColumnsOfTheirPrecommit(int repeatCount) {

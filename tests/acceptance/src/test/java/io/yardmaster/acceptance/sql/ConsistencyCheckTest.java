@@ -24,7 +24,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -34,8 +35,21 @@ class ConsistencyCheckTest {
   /** Too many for the journal, so that the load is staged on the nodes. */
   private static final int ROW_COUNT = 20_000;
 
-  private CoordinatorClient client = TestCluster.getShared().getClient(0);
-  private final String database = TestDatabase.create().name();
+  @AutoClose
+  private final TestCluster cluster =
+      TestCluster.builder()
+          .setCoordinatorCount(1)
+          .putCoordinatorSetting("max_logged_load_bytes", "0")
+          .putCoordinatorSetting("replica_check_interval", "2s")
+          .start();
+
+  private final CoordinatorClient client = cluster.getClient(0);
+  private final String database = "checked";
+
+  @BeforeEach
+  void createDatabase() {
+    client.executeSql("CREATE DATABASE " + database);
+  }
 
   @Test
   void reportsAReplicaWithTheSameVersionAndRowCountButAnotherValue() throws IOException {
@@ -77,22 +91,12 @@ class ConsistencyCheckTest {
   @Test
   @Tag("long")
   void backgroundCheckRaisesAnAlertUntilTheTableIsTruncated() throws IOException {
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .setCoordinatorCount(1)
-            .putCoordinatorSetting("replica_check_interval", "2s")
-            .start()) {
-      client = cluster.getClient(0);
-      client.executeSql("CREATE DATABASE " + database);
+    createInconsistentTable();
+    waitForAlertCount(1);
+    assertThat(client.executeSql("SHOW JOBS WHERE Progress LIKE '% 1 inconsistent'")).isNotEmpty();
 
-      createInconsistentTable();
-      waitForAlertCount(1);
-      assertThat(client.executeSql("SHOW JOBS WHERE Progress LIKE '% 1 inconsistent'"))
-          .isNotEmpty();
-
-      client.executeSql("TRUNCATE TABLE " + database + ".t FORCE");
-      waitForAlertCount(0);
-    }
+    client.executeSql("TRUNCATE TABLE " + database + ".t FORCE");
+    waitForAlertCount(0);
   }
 
   private void waitForAlertCount(int expectedCount) {
@@ -129,11 +133,6 @@ class ConsistencyCheckTest {
     stageOtherRows(replica, txnId, columns, otherRows);
     client.finishTwoPhaseLoad(database, txnId, "commit");
     waitForAllReplicas("Version = 2");
-  }
-
-  @AfterEach
-  void dropTheDamagedTable() {
-    TestCluster.getShared().getClient(0).executeSql("DROP DATABASE " + database + " FORCE");
   }
 
   /** Replaces what one replica has staged for {@code txnId}. */

@@ -35,6 +35,7 @@ class LostRowsTest {
 
   private final TestCluster cluster =
       TestCluster.builder()
+          .putCoordinatorSetting("max_logged_load_bytes", "0")
           .setCoordinatorCount(1)
           .putCoordinatorSetting("max_concurrent_moves", "0")
           .start();

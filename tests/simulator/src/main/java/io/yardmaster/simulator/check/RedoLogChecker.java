@@ -1,23 +1,25 @@
 package io.yardmaster.simulator.check;
 
-import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.Feature;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.LoggedRows;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.yardmaster.metadata.MetadataImage;
-import com.google.common.collect.Multiset;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.Map;
+
 /** Checks after each record that shared redo logs last exactly as long as they are needed. */
 record RedoLogChecker(Scheduler scheduler) {
 
-  void checkRecord(MetadataImage before, MetadataImage after, JournalRecord record, Outcome outcome) {
+  void checkRecord(
+      MetadataImage before, MetadataImage after, JournalRecord record, Outcome outcome) {
     Command command = record.getCommand().getCommand();
     scheduler.checkRule(
         before.supports(Feature.SHARED_REDO_LOGS)

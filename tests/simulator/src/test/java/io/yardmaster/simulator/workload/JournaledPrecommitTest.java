@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;

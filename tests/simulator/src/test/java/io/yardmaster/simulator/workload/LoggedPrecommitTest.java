@@ -1,17 +1,18 @@
 package io.yardmaster.simulator.workload;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.yardmaster.ingest.IngestSettings;
-import java.util.List;
-import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.simulator.node.NodeHost;
-import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.simulator.node.NodeHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Pre-committed loads whose rows are in shared redo logs must pass the same tests, and these. */
 class LoggedPrecommitTest extends JournaledPrecommitTest {

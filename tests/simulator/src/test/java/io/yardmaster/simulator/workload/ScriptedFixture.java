@@ -92,7 +92,7 @@ abstract class ScriptedFixture {
         .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
         .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
         .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0")
-.with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "0");
+        .with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "0");
   }
 
   NodeHost.Options createNodeOptions() {
