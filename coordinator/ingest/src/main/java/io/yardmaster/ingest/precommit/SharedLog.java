@@ -82,7 +82,7 @@ final class SharedLog {
    * rarely waits for the creation of the next one.
    */
   void retireIfFull(boolean isUrgent) {
-    int factor = isUrgent ? 2 : 1;
+    long factor = isUrgent ? 2 : 1;
     if (!isWriting && (version >= factor * MAX_VERSION || byteCount >= factor * MAX_BYTES)) {
       retire();
     }
@@ -127,7 +127,8 @@ final class SharedLog {
     // A node keeps a rowset in key order, so this order saves it a sort.
     List<Segment> rows =
         parts.stream()
-            .sorted(Comparator.comparingLong(LogPart::streamId).thenComparing(LogPart::byteOffset))
+            .sorted(
+                Comparator.comparingLong(LogPart::streamId).thenComparingLong(LogPart::byteOffset))
             .flatMap(
                 part ->
                     PrecommitRedoLogFormat.splitIntoSegments(
