@@ -162,10 +162,12 @@ public record MetadataImage(
     return partition;
   }
 
-  /** Returns whether the partition exists and is not temporary. */
+  /** Returns whether the partition exists, and is neither temporary nor a segment. */
   public boolean isRegularPartition(long partitionId) {
     Partition partition = partitions().get(partitionId);
-    return partition != null && !partition.definition().hasStaging();
+    return partition != null
+        && !partition.definition().hasStaging()
+        && !Companions.isSegment(partition);
   }
 
   /** Returns the partition that a node's {@code partition_id} belongs to, or null. */

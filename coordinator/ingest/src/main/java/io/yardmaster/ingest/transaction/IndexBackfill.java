@@ -104,7 +104,7 @@ public final class IndexBackfill implements AutoCloseable {
         WriteEffects.NONE,
         new IndexWrites(
             Set.of(index.getId()),
-            IndexWrites.encodeSegments(table, List.of(index), schema, buffer.takeRows(), image)));
+            IndexWrites.encodeSegment(table, index, schema, buffer.takeRows(), image)));
   }
 
   @CanIgnoreReturnValue

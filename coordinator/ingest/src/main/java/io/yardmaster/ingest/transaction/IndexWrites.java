@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.transaction;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.cluster.IndexEntries;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Companions;
@@ -27,11 +26,24 @@ import org.jspecify.annotations.Nullable;
  * @param segments by partition id
  */
 public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segments) {
+  /** Many indexes on long keys could exhaust the heap. A job builds those beyond this ratio. */
+  private static final int MAX_ENTRY_BYTES_PER_ROW_BYTE = 3;
+
+  private static final long MIN_COUNTED_ROW_BYTES = 256 << 10;
+
   static final IndexWrites NONE = new IndexWrites(Set.of(), Map.of());
 
   /** Encoded entries by bucket, for the rows in {@code basePartitionIds}. */
   record SegmentWrite(
-      long companionId, Set<Long> basePartitionIds, @Nullable ColumnBatch[] batches) {}
+      long companionId, Set<Long> basePartitionIds, @Nullable ColumnBatch[] batches) {
+    long countBytes() {
+      long byteCount = 0;
+      for (ColumnBatch batch : batches) {
+        byteCount += batch == null ? 0 : batch.getSerializedSize();
+      }
+      return byteCount;
+    }
+  }
 
   /** Derives the entries of {@code rows} for each index that their table has in {@code image}. */
   static IndexWrites ofRows(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
@@ -39,9 +51,19 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
     if (table == null || table.companions().isEmpty()) {
       return NONE;
     }
-    return new IndexWrites(
-        Set.copyOf(Lists.transform(table.companions(), Companion::getId)),
-        encodeSegments(table, table.companions(), schema, rows, image));
+    Set<Long> maintainedIds = new HashSet<>();
+    Map<Long, SegmentWrite> segments = new TreeMap<>();
+    long remainingBytes =
+        MAX_ENTRY_BYTES_PER_ROW_BYTE * Math.max(rows.byteCount(), MIN_COUNTED_ROW_BYTES);
+    for (Companion index : table.companions()) {
+      if (remainingBytes > 0) {
+        Map<Long, SegmentWrite> added = encodeSegment(table, index, schema, rows, image);
+        remainingBytes -= added.values().stream().mapToLong(SegmentWrite::countBytes).sum();
+        segments.putAll(added);
+        maintainedIds.add(index.getId());
+      }
+    }
+    return new IndexWrites(maintainedIds, segments);
   }
 
   /** Returns the ids of the segments that a write with {@code schema} may add a version to. */
@@ -55,50 +77,44 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
             .toList();
   }
 
-  /** {@code schema} starts with the key columns of {@code table} (R5). */
-  static Map<Long, SegmentWrite> encodeSegments(
-      Table table,
-      List<Companion> indexes,
-      WriteSchema schema,
-      PartitionedRows rows,
-      MetadataImage image) {
-    WriteSchema entrySchema = WriteSchema.ofAllColumns(IndexFormat.createTable(table));
+  /**
+   * Returns the write to one segment, or none if the rows have no entries. {@code schema} starts
+   * with the key columns of {@code table} (R5).
+   */
+  static Map<Long, SegmentWrite> encodeSegment(
+      Table table, Companion index, WriteSchema schema, PartitionedRows rows, MetadataImage image) {
+    int valueIndex = findValueIndex(schema, index);
+    if (valueIndex < 0) {
+      return Map.of(); // The rows keep their stored values, or get the default.
+    }
     List<Integer> keyIndexes =
         IntStream.range(0, table.definition().getKeyColumnCount()).boxed().toList();
-    Map<Long, SegmentWrite> segments = new TreeMap<>();
-    for (Companion index : indexes) {
-      int valueIndex = findValueIndex(schema, index);
-      if (valueIndex < 0) {
-        continue; // The rows keep their stored values, or get the default.
-      }
-      IndexEntries entries = new IndexEntries(schema.columns().get(valueIndex));
-      Partition segment = image.getPartition(Companions.getWritableSegmentId(index, image));
-      RowBuffer buffer = new RowBuffer(entrySchema);
-      Set<Long> basePartitionIds = new TreeSet<>();
-      rows.forEachPage(
-          (partitionId, page) -> {
-            Batch batch =
-                entries.createEntries(
-                    partitionId,
-                    page.rows().getColumn(valueIndex),
-                    page.rows().selectColumns(keyIndexes));
-            if (batch.getRowCount() > 0) {
-              basePartitionIds.add(partitionId);
-              buffer.appendRows(segment.id(), batch);
-            }
-          });
-      PagedBatch pages = buffer.takeRows().partitions().get(segment.id());
-      if (pages != null) {
-        segments.put(
+    IndexEntries entries = new IndexEntries(schema.columns().get(valueIndex));
+    Partition segment = image.getPartition(Companions.getWritableSegmentId(index, image));
+    RowBuffer buffer = new RowBuffer(WriteSchema.ofAllColumns(IndexFormat.createTable(table)));
+    Set<Long> basePartitionIds = new TreeSet<>();
+    rows.forEachPage(
+        (partitionId, page) -> {
+          Batch batch =
+              entries.createEntries(
+                  partitionId,
+                  page.rows().getColumn(valueIndex),
+                  page.rows().selectColumns(keyIndexes));
+          if (batch.getRowCount() > 0) {
+            basePartitionIds.add(partitionId);
+            buffer.appendRows(segment.id(), batch);
+          }
+        });
+    PagedBatch pages = buffer.takeRows().partitions().get(segment.id());
+    return pages == null
+        ? Map.of()
+        : Map.of(
             segment.id(),
             new SegmentWrite(
                 index.getId(),
                 basePartitionIds,
                 BucketEncoder.encodeBuckets(
                     pages, List.of(IndexFormat.HASH_COLUMN), segment.layout().getBucketCount())));
-      }
-    }
-    return segments;
   }
 
   /** Gives up maintaining the companions whose segments fail {@code isRetained}. */

@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -67,7 +68,10 @@ final class RecentCommits {
    */
   Stream<Commit> streamConcurrentCommits(Commit commit, long journalIndex) {
     Set<Long> partitionIds =
-        Set.copyOf(Lists.transform(commit.getPartitionsList(), PartitionWrite::getPartitionId));
+        commit.getPartitionsList().stream()
+            .filter(write -> !Companions.isSegmentWrite(write))
+            .map(PartitionWrite::getPartitionId)
+            .collect(Collectors.toSet());
     return Stream.concat(
             pendingByTxnId.values().stream(),
             finishedCommits.stream()

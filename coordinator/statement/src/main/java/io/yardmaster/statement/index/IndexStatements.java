@@ -57,9 +57,7 @@ public final class IndexStatements {
    * without those whose clauses are gone. Warns of each new clause that gets none.
    */
   public TableDefinition updateStoredIndexes(TableDefinition previous, TableDefinition definition) {
-    if (previous.getIndexClausesList().equals(definition.getIndexClausesList())) {
-      return definition;
-    }
+
     List<DeclaredIndex> earlier = DeclaredIndex.listIndexes(previous, parser);
     List<DeclaredIndex> indexes = DeclaredIndex.listIndexes(definition, parser);
     Set<Integer> columnIds = new LinkedHashSet<>(definition.getIndexedColumnIdsList());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IndexTest {
   private static final String COLUMNS = "id BIGINT, code VARCHAR(20)";
@@ -106,6 +109,67 @@ class IndexTest {
     database.executeSql("ALTER TABLE $db.t DROP COLUMN code");
     assertThat(database.executeSql("SHOW INDEX FROM $db.t")).isEmpty();
     database.loadRows("t", "3,3");
+  }
+
+  @Test
+  void columnThatReplacesOneOfTheSameNameGetsAnIndexOfItsOwn() {
+    database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
+    database.loadRows("t", "1,c1");
+
+    database.executeSql(
+        "ALTER TABLE $db.t DROP COLUMN code, ADD COLUMN code VARCHAR(20), ADD INDEX i (code)");
+    database.loadRows("t", "2,c2");
+
+    waitUntilComplete(database, "t");
+    assertFindsByKey(2);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE code = 'c1'")).isEmpty();
+  }
+
+  @Test
+  void overwriteThatRejectsLoadsWritesItsOwnEntries() {
+    database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
+
+    database.executeSql(
+        "INSERT OVERWRITE TABLE $db.t SELECT /*+ SET_VAR(overwrite_rejects_loads = true) */ 1, 'c1'");
+
+    assertFindsByKey(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          TINYINT; 1,-1,127; 1,1.0,1.5,'1',300,-1,true,1e0
+          LARGEINT; 1,-1,18446744073709551617; 1,-1,18446744073709551617,18446744073709551615,1.0
+          DECIMAL(9, 2); 1,1.01,-0.5; 1,1.010,1.005,-0.50,'1.01',99999999999,1.01e0
+          DATE; '2026-01-01','1969-12-31'; '2026-01-01','2026-01-01 00:00:00','2026-01-01 10:00:00',19691231
+          DATETIME(3); '2026-01-01','2026-01-01 10:00:00.5'; '2026-01-01',CAST('2026-01-01' AS DATE),'2026-01-01 10:00:00.500','2026-01-01 10:00:00.5001'
+          CHAR(4); '','a','a ','é','01'; '','a','a ','A','é','longer',1
+          BOOLEAN; true,false; true,0,2,'1'
+          """)
+  void findsWhatAScanFindsForLiteralsOfOtherTypes(String type, String values, String literals) {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, code %s, INDEX i (code)) %s".formatted(type, LAYOUT));
+    List<String> storedValues = Splitter.on(',').splitToList(values);
+    database.executeSql(
+        IntStream.range(0, storedValues.size())
+            .mapToObj(id -> "(%d, %s)".formatted(id, storedValues.get(id)))
+            .collect(joining(",", "INSERT INTO $db.t VALUES ", "")));
+
+    assertThat(explainRun("code = " + storedValues.getFirst())).contains("1 by key");
+    for (String literal : Splitter.on(',').split(literals)) {
+      for (String condition :
+          List.of(
+              "code = " + literal, "code IN (%s, %s)".formatted(literal, storedValues.getLast()))) {
+        assertThat(database.executeSql("SELECT id FROM $db.t WHERE " + condition))
+            .as(condition)
+            .containsExactlyInAnyOrderElementsOf(
+                database.executeSql(
+                    "SELECT id FROM (SELECT * FROM $db.t LIMIT 99) t WHERE " + condition));
+      }
+    }
   }
 
   @Test
