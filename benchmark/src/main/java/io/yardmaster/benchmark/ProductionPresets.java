@@ -35,7 +35,10 @@ final class ProductionPresets {
           "-XX:+AlwaysPreTouch",
           "-XX:+UseTransparentHugePages");
 
-  private final ProductionOptions options;
+  /** A node of a local cluster starts with 32 MiB, and its collector stops it while the heap grows and shrinks. -Xms0 cancels that initial size. */
+private static final List<String> FIXED_NODE_HEAP_OPTIONS = List.of("-Xms0", "-XX:InitialRAMPercentage=100", "-XX:NewRatio=5", "-XX:+UseTransparentHugePages");
+
+private final ProductionOptions options;
   private final Preset scenario;
   private final double scale;
 
@@ -70,7 +73,7 @@ final class ProductionPresets {
     }
     return new ClusterRequirements(
         new MemberDefaults(Map.of(), listCoordinatorOptions(machine)),
-        new MemberDefaults(nodeSettings, List.of(machine.formatNodeHeapOption(count))),
+        new MemberDefaults(nodeSettings, listNodeOptions(machine, count)),
         count,
         false,
         options.nodeDelayMillis > 0 ? count : 0);
@@ -81,13 +84,22 @@ final class ProductionPresets {
     jvmOptions.add(machine.formatCoordinatorHeapOption());
     // TimeMeter cannot attribute the CPU time of a compiler thread that has exited.
     jvmOptions.add("-XX:-UseDynamicNumberOfCompilerThreads");
-    if (scale >= MIN_SCALE_FOR_FIXED_HEAP && "Linux".equals(System.getProperty("os.name"))) {
+    if (hasFixedHeaps()) {
       jvmOptions.addAll(FIXED_HEAP_OPTIONS);
     }
     return jvmOptions;
   }
 
-  int getCustomerCount() {
+  private List<String> listNodeOptions(MachineSize machine, int nodeCount) {
+List<String> jvmOptions = new ArrayList<>();
+jvmOptions.add(machine.formatNodeHeapOption(nodeCount));
+if (hasFixedHeaps()) { jvmOptions.addAll(FIXED_NODE_HEAP_OPTIONS); }
+return jvmOptions;
+}
+
+private boolean hasFixedHeaps() { return scale >= MIN_SCALE_FOR_FIXED_HEAP && "Linux".equals(System.getProperty("os.name")); }
+
+int getCustomerCount() {
     return hasTrackingTables() ? 50_000 : 2000;
   }
 
