@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.group;
 
+import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
@@ -28,7 +29,9 @@ public final class LoadForwarder implements LoadCommitter {
           ForwardedLoad.parser(),
           ForwardReply.parser(),
           PeerTrafficClass.FORWARD);
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
+  private static final RpcMethod<ForwardedLoad, ForwardReply> BULK_FORWARD = new RpcMethod<>(FORWARD.name(), FORWARD.requestParser(), FORWARD.replyParser(), PeerTrafficClass.BULK_FORWARD);
+private static final long MAX_SMALL_LOAD_BYTES = 64 << 10;
+private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   /** An owner at feature level 3 may write a load as one item, which must fit a frame (N4). */
   private static final long MAX_FORWARDED_BYTES = 8 << 20;
@@ -37,7 +40,7 @@ public final class LoadForwarder implements LoadCommitter {
   private final LoadCommitter localCommitter;
   private final long maxGroupBytes;
 
-  /** {@code forwardCommitter} takes the loads that other coordinators send here. */
+  /** {@code forwardCommitter} takes the loads that other coordinators send here, and reserves their memory. */
   public LoadForwarder(
       TransactionContext context,
       LoadCommitter localCommitter,
@@ -46,7 +49,8 @@ public final class LoadForwarder implements LoadCommitter {
     this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.localCommitter = localCommitter;
-    context.cluster().peerServer().register(FORWARD, load -> receiveLoad(load, forwardCommitter));
+    PeerServer.ReservingHandler<ForwardedLoad, ForwardReply> handler = load -> receiveLoad(load, forwardCommitter);
+context.cluster().peerServer().register(FORWARD, handler);
   }
 
   @Override
@@ -63,7 +67,7 @@ public final class LoadForwarder implements LoadCommitter {
     return context
         .cluster()
         .peerHealth()
-        .callPeer(owner, FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
+        .callPeer(owner, rowBytes > MAX_SMALL_LOAD_BYTES ? BULK_FORWARD : FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
         .thenApply(ForwardedLoads::decodeResult)
         .thenApply(
             result -> result.withRemainder(LoadPhase.FORWARD, context.getElapsedNanos(startNanos)))
@@ -92,7 +96,7 @@ public final class LoadForwarder implements LoadCommitter {
             });
   }
 
-  private CompletableFuture<ForwardReply> receiveLoad(ForwardedLoad load, LoadCommitter committer) {
+  private CompletableFuture<CompletableFuture<ForwardReply>> receiveLoad(ForwardedLoad load, LoadCommitter committer) {
     return context
         .cluster()
         .metadata()
@@ -102,9 +106,6 @@ public final class LoadForwarder implements LoadCommitter {
               throw new YardmasterException(
                   ErrorCode.UNAVAILABLE, "This coordinator's metadata is behind", failure);
             })
-        .thenComposeAsync(
-            _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)),
-            context.getRowExecutor(load.getSerializedSize()))
-        .thenApply(ForwardedLoads::encodeResult);
+        .thenApplyAsync( _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)).thenApply(ForwardedLoads::encodeResult), context.getRowExecutor(load.getSerializedSize()));
   }
 }

@@ -28,15 +28,13 @@ final class HandlerRegistry implements PeerServer {
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
       RpcMethod<Q, R> method, Handler<Q, R> handler) {
-    CompletableFuture<R> handleEncodedRequest(ByteBuffer request) throws IOException {
-      return handleRequest(method.requestParser().parseFrom(request));
-    }
+    CompletableFuture<R> handleEncodedRequest(ByteBuffer request, Runnable reservationListener) throws IOException { return handleRequest(method.requestParser().parseFrom(request), reservationListener); }
 
     /** Fails only with a {@link YardmasterException} or a {@code REMOTE_FAILURE}. */
-    CompletableFuture<R> handleRequest(Q request) {
+    CompletableFuture<R> handleRequest(Q request, Runnable reservationListener) {
       CompletableFuture<R> result = new CompletableFuture<>();
       CompletableFuture.completedFuture(request)
-          .thenCompose(handler::handleRequest)
+          .thenCompose(_ -> callHandler(request, reservationListener))
           .whenComplete(
               (reply, failure) -> {
                 if (failure == null) {
@@ -48,7 +46,11 @@ final class HandlerRegistry implements PeerServer {
       return result;
     }
 
-    private RuntimeException convertFailure(Throwable failure) {
+    private CompletableFuture<R> callHandler(Q request, Runnable reservationListener) {
+return handler instanceof ReservingHandler<Q, R> reserving ? reserving.acceptRequest(request).thenCompose(reply -> { reservationListener.run(); return reply; }) : handler.handleRequest(request);
+}
+
+private RuntimeException convertFailure(Throwable failure) {
       if (failure instanceof YardmasterException exception) {
         return exception;
       }
@@ -80,13 +82,13 @@ final class HandlerRegistry implements PeerServer {
     return reportHandler.acceptReport(report);
   }
 
-  CompletableFuture<? extends MessageLite> handleRemoteRequest(
-      String methodName, ByteBuffer request) throws IOException {
+  /** {@code reservationListener} runs, on any thread, if a {@link ReservingHandler} accepts it. */
+CompletableFuture<? extends MessageLite> handleRemoteRequest(String methodName, ByteBuffer request, Runnable reservationListener) throws IOException {
     Registration<?, ?> registration = registrations.get(methodName);
     if (registration == null) {
       return HandlerRegistry.<MessageLite>refuseUnknownMethod(methodName);
     }
-    return registration.handleEncodedRequest(request);
+    return registration.handleEncodedRequest(request, reservationListener);
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> handleLocalRequest(
@@ -95,7 +97,7 @@ final class HandlerRegistry implements PeerServer {
     Registration<Q, R> registration = (Registration<Q, R>) registrations.get(method.name());
     return registration == null
         ? refuseUnknownMethod(method.name())
-        : registration.handleRequest(request);
+        : registration.handleRequest(request, () -> {});
   }
 
   private static <R> CompletableFuture<R> refuseUnknownMethod(String methodName) {

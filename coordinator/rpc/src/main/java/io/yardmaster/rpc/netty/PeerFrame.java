@@ -1,5 +1,6 @@
 package io.yardmaster.rpc.netty;
 
+import com.google.protobuf.MessageLite;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -28,9 +29,15 @@ record PeerFrame(long callId, String name, ByteBuf body) {
     return Long.BYTES + Byte.BYTES + name.length() + bodyBytes;
   }
 
-  static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, byte[] body) {
-    ByteBuf frame = Sockets.allocateFrame(allocator, computeSize(name, body.length));
+  static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, MessageLite body) {
+return Sockets.appendMessage(encodeHeader(allocator, callId, name, body.getSerializedSize()), body); }
+
+static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, byte[] body) {
+return encodeHeader(allocator, callId, name, body.length).writeBytes(body); }
+
+private static ByteBuf encodeHeader(ByteBufAllocator allocator, long callId, String name, int bodyBytes) {
+    ByteBuf frame = Sockets.allocateFrame(allocator, computeSize(name, bodyBytes));
     frame.writeLong(callId).writeByte(name.length()).writeCharSequence(name, US_ASCII);
-    return frame.writeBytes(body);
+    return frame;
   }
 }

@@ -32,7 +32,7 @@ final class PeerProtocol implements ClientProtocol<PeerFrame> {
 
     @Override
     public ByteBuf encodeRequest(ByteBufAllocator allocator, long callId) {
-      return PeerFrame.encode(allocator, callId, method.name(), request.toByteArray());
+      return PeerFrame.encode(allocator, callId, method.name(), request);
     }
 
     @Override

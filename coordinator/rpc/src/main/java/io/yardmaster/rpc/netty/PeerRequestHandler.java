@@ -1,5 +1,6 @@
 package io.yardmaster.rpc.netty;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
@@ -32,22 +33,22 @@ final class PeerRequestHandler extends FrameHandler {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     Channel channel = context.channel();
-    int requestBytes = frame.readableBytes();
+    AtomicInteger countedBytes = new AtomicInteger(frame.readableBytes());
     PeerFrame request = PeerFrame.decode(frame);
     long callId = request.callId();
-    pendingBytes += requestBytes;
+    pendingBytes += countedBytes.get();
+Runnable releaseBytes = () -> { pendingBytes -= countedBytes.getAndSet(0); updateAutoRead(channel); };
     updateAutoRead(channel);
     handlers
-        .handleRemoteRequest(request.name(), request.body().nioBuffer())
+        .handleRemoteRequest(request.name(), request.body().nioBuffer(), () -> channel.eventLoop().execute(releaseBytes))
         .whenCompleteAsync(
             (reply, failure) -> {
-              pendingBytes -= requestBytes;
+              
               sendReply(
                   channel,
                   failure == null
                       ? encodeResult(channel.alloc(), callId, reply)
-                      : encodeFailure(channel.alloc(), callId, failure));
-              updateAutoRead(channel);
+                      : encodeFailure(channel.alloc(), callId, failure)); releaseBytes.run();
             },
             channel.eventLoop());
   }
@@ -74,7 +75,7 @@ final class PeerRequestHandler extends FrameHandler {
           "replyBytes=%d exceeds maxFrameBytes=%d".formatted(replyBytes, PeerFrame.MAX_FRAME_BYTES);
       return encodeFailure(allocator, callId, new RpcException(Reason.REMOTE_FAILURE, message));
     }
-    return PeerFrame.encode(allocator, callId, "", reply.toByteArray());
+    return PeerFrame.encode(allocator, callId, "", reply);
   }
 
   private static ByteBuf encodeFailure(ByteBufAllocator allocator, long callId, Throwable failure) {

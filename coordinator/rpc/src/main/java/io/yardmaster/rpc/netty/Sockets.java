@@ -1,5 +1,9 @@
 package io.yardmaster.rpc.netty;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -116,7 +120,15 @@ public final class Sockets {
     return allocator.ioBuffer(Integer.BYTES + bodyBytes).writeInt(bodyBytes);
   }
 
-  /** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
+  /** Serializes straight into {@code frame}, which must have room, and returns it. */
+static ByteBuf appendMessage(ByteBuf frame, MessageLite message) {
+int messageBytes = message.getSerializedSize();
+CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), messageBytes));
+try { message.writeTo(output); output.flush(); } catch (IOException e) { frame.release(); throw new UncheckedIOException(e); }
+return frame.writerIndex(frame.writerIndex() + messageBytes);
+}
+
+/** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
   static void sendFrame(Channel channel, ByteBuf frame) {
     channel.writeAndFlush(frame, channel.voidPromise());
   }

@@ -45,19 +45,7 @@ final class StorageProtocol implements ClientProtocol<Frame> {
   }
 
   static ByteBuf encodeFrame(ByteBufAllocator allocator, Frame frame) {
-    int frameBytes = frame.getSerializedSize();
-    ByteBuf buffer = Sockets.allocateFrame(allocator, frameBytes);
-    // The only copy of a write's rows between their encoding and the socket.
-    CodedOutputStream output =
-        CodedOutputStream.newInstance(buffer.nioBuffer(buffer.writerIndex(), frameBytes));
-    try {
-      frame.writeTo(output);
-      output.flush();
-    } catch (IOException e) {
-      buffer.release();
-      throw new UncheckedIOException(e);
-    }
-    return buffer.writerIndex(buffer.writerIndex() + frameBytes);
+return Sockets.appendMessage(Sockets.allocateFrame(allocator, frame.getSerializedSize()), frame);
   }
 
   static ByteBuf encodeStatusReply(ByteBufAllocator allocator, long callId, Status status) {

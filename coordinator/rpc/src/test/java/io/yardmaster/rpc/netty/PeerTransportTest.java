@@ -1,5 +1,6 @@
 package io.yardmaster.rpc.netty;
 
+import io.yardmaster.rpc.PeerServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,7 +100,7 @@ class PeerTransportTest extends TransportFixture {
               case ELECTION, REPLICATION -> "rpc-raft";
               case COMMIT -> "master";
               case FORWARD -> "ingest";
-              case CONTROL, BULK -> "rpc-io";
+              case BULK_FORWARD, CONTROL, BULK -> "rpc-io";
             });
   }
 
@@ -186,7 +187,24 @@ class PeerTransportTest extends TransportFixture {
   }
 
   @Test
-  void failsCallsAfterClose() {
+void readsLaterRequestsWhileAcceptedOnesAwaitTheirReplies() {
+Settings settings = Settings.DEFAULTS.with(RpcSettings.RPC_MAX_QUEUED_BYTES, "1MiB");
+NettyTransport server = startTransport(settings);
+NettyTransport client = startTransport();
+CompletableFuture<StringValue> slowReply = new CompletableFuture<>();
+PeerServer.ReservingHandler<StringValue, StringValue> handler = request -> CompletableFuture.completedFuture(request.equals(REQUEST) ? CompletableFuture.completedFuture(request) : slowReply);
+server.register(METHOD, handler);
+StringValue largeRequest = StringValue.of("x".repeat(1 << 20));
+
+List<CompletableFuture<StringValue>> slowCalls = new ArrayList<>();
+for (int index = 0; index < 16; index++) { slowCalls.add(client.call(server.getAddress(), METHOD, largeRequest, TIMEOUT)); }
+
+assertThat(client.call(server.getAddress(), METHOD, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+slowReply.complete(REQUEST);
+assertThat(slowCalls).allMatch(call -> call.join().equals(REQUEST));
+}
+
+@Test void failsCallsAfterClose() {
     NettyTransport server = startTransport();
     NettyTransport client = startTransport();
 
