@@ -35,10 +35,18 @@ final class ProductionPresets {
           "-XX:+AlwaysPreTouch",
           "-XX:+UseTransparentHugePages");
 
-  /** A node of a local cluster starts with 32 MiB, and its collector stops it while the heap grows and shrinks. -Xms0 cancels that initial size. */
-private static final List<String> FIXED_NODE_HEAP_OPTIONS = List.of("-Xms0", "-XX:InitialRAMPercentage=100", "-XX:NewRatio=5", "-XX:+UseTransparentHugePages");
+  /**
+   * A node of a local cluster starts with 32 MiB, and its collector stops it while the heap grows
+   * and shrinks. -Xms0 cancels that initial size.
+   */
+  private static final List<String> FIXED_NODE_HEAP_OPTIONS =
+      List.of(
+          "-Xms0",
+          "-XX:InitialRAMPercentage=100",
+          "-XX:NewRatio=5",
+          "-XX:+UseTransparentHugePages");
 
-private final ProductionOptions options;
+  private final ProductionOptions options;
   private final Preset scenario;
   private final double scale;
 
@@ -91,15 +99,19 @@ private final ProductionOptions options;
   }
 
   private List<String> listNodeOptions(MachineSize machine, int nodeCount) {
-List<String> jvmOptions = new ArrayList<>();
-jvmOptions.add(machine.formatNodeHeapOption(nodeCount));
-if (hasFixedHeaps()) { jvmOptions.addAll(FIXED_NODE_HEAP_OPTIONS); }
-return jvmOptions;
-}
+    List<String> jvmOptions = new ArrayList<>();
+    jvmOptions.add(machine.formatNodeHeapOption(nodeCount));
+    if (hasFixedHeaps()) {
+      jvmOptions.addAll(FIXED_NODE_HEAP_OPTIONS);
+    }
+    return jvmOptions;
+  }
 
-private boolean hasFixedHeaps() { return scale >= MIN_SCALE_FOR_FIXED_HEAP && "Linux".equals(System.getProperty("os.name")); }
+  private boolean hasFixedHeaps() {
+    return scale >= MIN_SCALE_FOR_FIXED_HEAP && "Linux".equals(System.getProperty("os.name"));
+  }
 
-int getCustomerCount() {
+  int getCustomerCount() {
     return hasTrackingTables() ? 50_000 : 2000;
   }
 

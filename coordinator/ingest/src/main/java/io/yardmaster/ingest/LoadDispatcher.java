@@ -1,7 +1,6 @@
 package io.yardmaster.ingest;
 
 import io.yardmaster.ingest.group.GroupCommitter;
-import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.precommit.PrecommitStore;
@@ -17,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** Chooses how a buffered load is committed. Thread-safe. */
 record LoadDispatcher(
     KeyLookup lookup,
-    LoadForwarder forwarder,
+    LoadCommitter forwarder,
     GroupCommitter groupCommitter,
     DirectCommitter directCommitter,
     PrecommitStore precommitter)

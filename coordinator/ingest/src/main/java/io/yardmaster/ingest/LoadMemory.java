@@ -202,6 +202,11 @@ public final class LoadMemory {
         : Math.max(KeyLookup.MAX_LOOKUP_BYTES, pool.getMaxBufferBytes());
   }
 
+  /** Returns false for a load that is likely to stream, in a transaction of its own. */
+  boolean expectsToJoinGroup() {
+    return canJoinGroup() && !hasStalled && expectedInputBytes <= pool.getMaxBufferBytes();
+  }
+
   /** Returns whether the buffered rows are at least a chunk. */
   boolean isChunkFull() {
     return rowBytes >= chunkBytes;

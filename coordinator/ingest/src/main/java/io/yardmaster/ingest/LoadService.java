@@ -11,6 +11,7 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
+import io.yardmaster.ingest.group.OverloadedPartitions;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
@@ -53,6 +54,7 @@ public final class LoadService {
   private final LoadMemoryPool memoryPool;
   private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
+  private final OverloadedPartitions overloadedPartitions;
   private final LoadDispatcher dispatcher;
   private final PrecommitStore precommitStore;
   private final SecondPhaseCommitter secondPhaseCommitter;
@@ -102,8 +104,12 @@ public final class LoadService {
             localCommitter,
             new ReservingCommitter(memoryPool, localCommitter),
             memoryPool.getMaxGroupBytes());
+    overloadedPartitions =
+        new OverloadedPartitions(
+            context, forwarder, cluster.settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY));
     dispatcher =
-        new LoadDispatcher(lookup, forwarder, groupCommitter, directCommitter, precommitStore);
+        new LoadDispatcher(
+            lookup, overloadedPartitions, groupCommitter, directCommitter, precommitStore);
     secondPhaseCommitter =
         new SecondPhaseCommitter(
             context, new ReservingCommitter(memoryPool, forwarder), this.random);
@@ -122,7 +128,7 @@ public final class LoadService {
   public Load beginLoad(LoadRequest request) {
     Instant now = Instant.ofEpochMilli(context.loop().currentTimeMillis());
     RowConverter converter = new RowConverter(request, now);
-    PartitionRouter router = new PartitionRouter(request, converter.getSchema(), partitionCreator);
+
     LabelKey label = new LabelKey(request.table().databaseId(), request.label());
     LoadMemory memory =
         memoryPool.createMemory(
@@ -130,6 +136,16 @@ public final class LoadService {
             request.user(),
             converter.getSchema().columns().size(),
             request.commitOptions().twoPhase());
+    PartitionRouter router =
+        new PartitionRouter(
+            request,
+            converter.getSchema(),
+            partitionCreator,
+            partitionIds -> {
+              if (memory.expectsToJoinGroup()) {
+                overloadedPartitions.checkPartitions(partitionIds);
+              }
+            });
     activeLabels.add(label);
     long startNanos = context.loop().nanoTime();
     return new Load(

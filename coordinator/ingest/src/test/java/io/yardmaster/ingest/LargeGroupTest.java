@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.ChangeListener;
 import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -120,6 +121,8 @@ class LargeGroupTest {
               Vector.wrap(Types.BIGINT, LongStream.range(firstId, firstId + rowCount).toArray())));
       load.setConcurrentArrivals(true);
       return load.commit();
+    } catch (YardmasterException refusal) {
+      return CompletableFuture.failedFuture(refusal);
     }
   }
 }

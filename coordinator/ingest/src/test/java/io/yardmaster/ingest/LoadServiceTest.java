@@ -1,6 +1,7 @@
 package io.yardmaster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
@@ -146,6 +147,32 @@ class LoadServiceTest {
     assertThat(getErrorCode(result)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
     assertThat(master.aborts).hasSize(1);
     assertThat(master.acceptedCommits).isEmpty();
+  }
+
+  @Test
+  void refusesLoadAtItsFirstRowsAfterQueueHasRefusedItsPartitions() {
+    master.answersCommits = false;
+    cluster.submitLoad(0, table, "sent", 1, 0);
+    startOverlappingGroups();
+    cluster.submitLoad(0, table, "queued", 2, 0);
+    loop.advanceMillis(6_000);
+    cluster.submitLoad(0, table, "refused", 3, 0);
+    loop.advanceMillis(0);
+
+    assertThatThrownBy(() -> cluster.submitLoad(0, table, "samePartition", 4, 0, 1))
+        .isInstanceOfSatisfying(
+            YardmasterException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED))
+        .hasMessageContaining("max_load_queue_delay");
+    CompletableFuture<LoadResult> otherPartition =
+        cluster.submitLoad(0, table, "otherPartition", 5, 1);
+    loop.advanceMillis(1_100);
+    CompletableFuture<LoadResult> later = cluster.submitLoad(0, table, "later", 6, 0);
+    loop.advanceMillis(0);
+
+    assertThat(otherPartition).isNotDone();
+    assertThat(getErrorCode(later)).isEqualTo(ErrorCode.OVERLOADED);
+    loop.advanceMillis(60_000);
   }
 
   @Test

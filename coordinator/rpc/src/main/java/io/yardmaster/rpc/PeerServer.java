@@ -17,18 +17,22 @@ public interface PeerServer {
   }
 
   /**
- * Answers a method whose replies can take seconds, and which has a memory budget of its own. Once that covers a request, the request no longer counts towards its connection's {@code rpc_max_queued_bytes}, and so delays no later one.
- */
-@FunctionalInterface
-interface ReservingHandler<Q, R> extends Handler<Q, R> {
-/** Completes with the future reply, once the handler has reserved memory for the request. */
-CompletableFuture<CompletableFuture<R>> acceptRequest(Q request);
+   * Answers a method whose replies can take seconds, and which has a memory budget of its own. Once
+   * that covers a request, the request no longer counts towards its connection's {@code
+   * rpc_max_queued_bytes}, and so delays no later one.
+   */
+  @FunctionalInterface
+  interface ReservingHandler<Q, R> extends Handler<Q, R> {
+    /** Completes with the future reply, once the handler has reserved memory for the request. */
+    CompletableFuture<CompletableFuture<R>> acceptRequest(Q request);
 
-@Override
-default CompletableFuture<R> handleRequest(Q request) { return acceptRequest(request).thenCompose(reply -> reply); }
-}
+    @Override
+    default CompletableFuture<R> handleRequest(Q request) {
+      return acceptRequest(request).thenCompose(reply -> reply);
+    }
+  }
 
-/** Accepts tablet reports. */
+  /** Accepts tablet reports. */
   @FunctionalInterface
   interface ReportHandler {
     /** Queues {@code report}, and returns the status of the reply to the node. */

@@ -11,8 +11,8 @@ public enum PeerTrafficClass {
   /** Small loads, to the coordinator that groups them. */
   FORWARD(IoThread.INGEST, IoThread.INGEST),
   /** Larger loads, whose copying would hold up the small ones and the event loop of loads. */
-BULK_FORWARD(IoThread.SHARED, IoThread.SHARED),
-/** Other small requests. */
+  BULK_FORWARD(IoThread.SHARED, IoThread.SHARED),
+  /** Other small requests. */
   CONTROL(IoThread.SHARED, IoThread.SHARED),
   /** Large requests or replies, such as snapshot files. */
   BULK(IoThread.SHARED, IoThread.SHARED);

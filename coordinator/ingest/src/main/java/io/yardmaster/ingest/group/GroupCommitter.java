@@ -104,10 +104,7 @@ public final class GroupCommitter implements LoadCommitter {
             .addAll(IndexWrites.listSegmentIds(load.schema(), context.getImage()))
             .build();
     if (queue.getQueueDelayNanos(partitionIds, nowNanos) > maxQueueDelay.toNanos()) {
-      throw new YardmasterException(
-          ErrorCode.OVERLOADED,
-          "Earlier loads into the same partitions have waited longer than max_load_queue_delay=%d ms. Retry later"
-              .formatted(maxQueueDelay.toMillis()));
+      throw OverloadedPartitions.createRefusal(maxQueueDelay);
     }
     CompletableFuture<LoadResult> result = new CompletableFuture<>();
     LabelKey label = load.getLabelKey();

@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
@@ -10,6 +9,7 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
@@ -29,9 +29,14 @@ public final class LoadForwarder implements LoadCommitter {
           ForwardedLoad.parser(),
           ForwardReply.parser(),
           PeerTrafficClass.FORWARD);
-  private static final RpcMethod<ForwardedLoad, ForwardReply> BULK_FORWARD = new RpcMethod<>(FORWARD.name(), FORWARD.requestParser(), FORWARD.replyParser(), PeerTrafficClass.BULK_FORWARD);
-private static final long MAX_SMALL_LOAD_BYTES = 64 << 10;
-private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
+  private static final RpcMethod<ForwardedLoad, ForwardReply> BULK_FORWARD =
+      new RpcMethod<>(
+          FORWARD.name(),
+          FORWARD.requestParser(),
+          FORWARD.replyParser(),
+          PeerTrafficClass.BULK_FORWARD);
+  private static final long MAX_SMALL_LOAD_BYTES = 64 << 10;
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   /** An owner at feature level 3 may write a load as one item, which must fit a frame (N4). */
   private static final long MAX_FORWARDED_BYTES = 8 << 20;
@@ -40,7 +45,10 @@ private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
   private final LoadCommitter localCommitter;
   private final long maxGroupBytes;
 
-  /** {@code forwardCommitter} takes the loads that other coordinators send here, and reserves their memory. */
+  /**
+   * {@code forwardCommitter} takes the loads that other coordinators send here, and reserves their
+   * memory.
+   */
   public LoadForwarder(
       TransactionContext context,
       LoadCommitter localCommitter,
@@ -49,8 +57,9 @@ private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
     this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.localCommitter = localCommitter;
-    PeerServer.ReservingHandler<ForwardedLoad, ForwardReply> handler = load -> receiveLoad(load, forwardCommitter);
-context.cluster().peerServer().register(FORWARD, handler);
+    PeerServer.ReservingHandler<ForwardedLoad, ForwardReply> handler =
+        load -> receiveLoad(load, forwardCommitter);
+    context.cluster().peerServer().register(FORWARD, handler);
   }
 
   @Override
@@ -67,7 +76,11 @@ context.cluster().peerServer().register(FORWARD, handler);
     return context
         .cluster()
         .peerHealth()
-        .callPeer(owner, rowBytes > MAX_SMALL_LOAD_BYTES ? BULK_FORWARD : FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
+        .callPeer(
+            owner,
+            rowBytes > MAX_SMALL_LOAD_BYTES ? BULK_FORWARD : FORWARD,
+            ForwardedLoads.encodeLoad(load, context),
+            timeout)
         .thenApply(ForwardedLoads::decodeResult)
         .thenApply(
             result -> result.withRemainder(LoadPhase.FORWARD, context.getElapsedNanos(startNanos)))
@@ -96,7 +109,8 @@ context.cluster().peerServer().register(FORWARD, handler);
             });
   }
 
-  private CompletableFuture<CompletableFuture<ForwardReply>> receiveLoad(ForwardedLoad load, LoadCommitter committer) {
+  private CompletableFuture<CompletableFuture<ForwardReply>> receiveLoad(
+      ForwardedLoad load, LoadCommitter committer) {
     return context
         .cluster()
         .metadata()
@@ -106,6 +120,11 @@ context.cluster().peerServer().register(FORWARD, handler);
               throw new YardmasterException(
                   ErrorCode.UNAVAILABLE, "This coordinator's metadata is behind", failure);
             })
-        .thenApplyAsync( _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)).thenApply(ForwardedLoads::encodeResult), context.getRowExecutor(load.getSerializedSize()));
+        .thenApplyAsync(
+            _ ->
+                committer
+                    .commitLoad(ForwardedLoads.decodeLoad(load, context))
+                    .thenApply(ForwardedLoads::encodeResult),
+            context.getRowExecutor(load.getSerializedSize()));
   }
 }

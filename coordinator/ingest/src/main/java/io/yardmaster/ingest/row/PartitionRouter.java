@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -33,6 +34,8 @@ public final class PartitionRouter {
   private static final int MAX_CACHED_KEY_COUNT = 4096;
 
   private final PartitionCreator creator;
+  private final Consumer<Set<Long>> admissionCheck;
+  private final LongSet routedPartitionIds = new LongOpenHashSet(2);
   private final List<Integer> keyIndexes;
   private final ToLongFunction<PartitionIndex.Entry> targetPartitionIds;
 
@@ -48,7 +51,13 @@ public final class PartitionRouter {
 
   private Table table;
 
-  public PartitionRouter(LoadRequest request, WriteSchema schema, PartitionCreator creator) {
+  /** {@code admissionCheck} gets the ids of all the load's partitions whenever one is added. */
+  public PartitionRouter(
+      LoadRequest request,
+      WriteSchema schema,
+      PartitionCreator creator,
+      Consumer<Set<Long>> admissionCheck) {
+    this.admissionCheck = admissionCheck;
     this.creator = creator;
     table = request.table();
     targetPartitionIds = request.targetPartitionIds();
@@ -103,6 +112,9 @@ public final class PartitionRouter {
         }
         partitionRows.add(row);
       }
+    }
+    if (routedPartitionIds.addAll(rowsByPartition.keySet())) {
+      admissionCheck.accept(routedPartitionIds);
     }
     return splitRows(rows, rowsByPartition);
   }

@@ -28,7 +28,10 @@ final class HandlerRegistry implements PeerServer {
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
       RpcMethod<Q, R> method, Handler<Q, R> handler) {
-    CompletableFuture<R> handleEncodedRequest(ByteBuffer request, Runnable reservationListener) throws IOException { return handleRequest(method.requestParser().parseFrom(request), reservationListener); }
+    CompletableFuture<R> handleEncodedRequest(ByteBuffer request, Runnable reservationListener)
+        throws IOException {
+      return handleRequest(method.requestParser().parseFrom(request), reservationListener);
+    }
 
     /** Fails only with a {@link YardmasterException} or a {@code REMOTE_FAILURE}. */
     CompletableFuture<R> handleRequest(Q request, Runnable reservationListener) {
@@ -47,10 +50,18 @@ final class HandlerRegistry implements PeerServer {
     }
 
     private CompletableFuture<R> callHandler(Q request, Runnable reservationListener) {
-return handler instanceof ReservingHandler<Q, R> reserving ? reserving.acceptRequest(request).thenCompose(reply -> { reservationListener.run(); return reply; }) : handler.handleRequest(request);
-}
+      return handler instanceof ReservingHandler<Q, R> reserving
+          ? reserving
+              .acceptRequest(request)
+              .thenCompose(
+                  reply -> {
+                    reservationListener.run();
+                    return reply;
+                  })
+          : handler.handleRequest(request);
+    }
 
-private RuntimeException convertFailure(Throwable failure) {
+    private RuntimeException convertFailure(Throwable failure) {
       if (failure instanceof YardmasterException exception) {
         return exception;
       }
@@ -83,7 +94,8 @@ private RuntimeException convertFailure(Throwable failure) {
   }
 
   /** {@code reservationListener} runs, on any thread, if a {@link ReservingHandler} accepts it. */
-CompletableFuture<? extends MessageLite> handleRemoteRequest(String methodName, ByteBuffer request, Runnable reservationListener) throws IOException {
+  CompletableFuture<? extends MessageLite> handleRemoteRequest(
+      String methodName, ByteBuffer request, Runnable reservationListener) throws IOException {
     Registration<?, ?> registration = registrations.get(methodName);
     if (registration == null) {
       return HandlerRegistry.<MessageLite>refuseUnknownMethod(methodName);

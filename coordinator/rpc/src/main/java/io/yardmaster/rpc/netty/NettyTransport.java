@@ -216,7 +216,10 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
             address,
             getEventLoops(trafficClass.getClientThread()).next(),
             resolverExecutor,
-            switch (trafficClass) { case BULK, FORWARD, BULK_FORWARD -> LONG_DELIVERY_TIMEOUT; case ELECTION, REPLICATION, COMMIT, CONTROL -> SHORT_DELIVERY_TIMEOUT; }),
+            switch (trafficClass) {
+              case BULK, FORWARD, BULK_FORWARD -> LONG_DELIVERY_TIMEOUT;
+              case ELECTION, REPLICATION, COMMIT, CONTROL -> SHORT_DELIVERY_TIMEOUT;
+            }),
         new PeerProtocol(credentials, trafficClass),
         maxQueuedBytes);
   }

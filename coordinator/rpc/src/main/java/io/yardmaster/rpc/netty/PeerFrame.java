@@ -1,8 +1,8 @@
 package io.yardmaster.rpc.netty;
 
-import com.google.protobuf.MessageLite;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 
@@ -30,12 +30,16 @@ record PeerFrame(long callId, String name, ByteBuf body) {
   }
 
   static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, MessageLite body) {
-return Sockets.appendMessage(encodeHeader(allocator, callId, name, body.getSerializedSize()), body); }
+    return Sockets.appendMessage(
+        encodeHeader(allocator, callId, name, body.getSerializedSize()), body);
+  }
 
-static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, byte[] body) {
-return encodeHeader(allocator, callId, name, body.length).writeBytes(body); }
+  static ByteBuf encode(ByteBufAllocator allocator, long callId, String name, byte[] body) {
+    return encodeHeader(allocator, callId, name, body.length).writeBytes(body);
+  }
 
-private static ByteBuf encodeHeader(ByteBufAllocator allocator, long callId, String name, int bodyBytes) {
+  private static ByteBuf encodeHeader(
+      ByteBufAllocator allocator, long callId, String name, int bodyBytes) {
     ByteBuf frame = Sockets.allocateFrame(allocator, computeSize(name, bodyBytes));
     frame.writeLong(callId).writeByte(name.length()).writeCharSequence(name, US_ASCII);
     return frame;

@@ -1,6 +1,5 @@
 package io.yardmaster.rpc.netty;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
@@ -12,6 +11,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the requests of one authenticated coordinator. Confined to the channel's event loop. */
 final class PeerRequestHandler extends FrameHandler {
@@ -37,18 +37,25 @@ final class PeerRequestHandler extends FrameHandler {
     PeerFrame request = PeerFrame.decode(frame);
     long callId = request.callId();
     pendingBytes += countedBytes.get();
-Runnable releaseBytes = () -> { pendingBytes -= countedBytes.getAndSet(0); updateAutoRead(channel); };
+    Runnable releaseBytes =
+        () -> {
+          pendingBytes -= countedBytes.getAndSet(0);
+          updateAutoRead(channel);
+        };
     updateAutoRead(channel);
     handlers
-        .handleRemoteRequest(request.name(), request.body().nioBuffer(), () -> channel.eventLoop().execute(releaseBytes))
+        .handleRemoteRequest(
+            request.name(),
+            request.body().nioBuffer(),
+            () -> channel.eventLoop().execute(releaseBytes))
         .whenCompleteAsync(
             (reply, failure) -> {
-              
               sendReply(
                   channel,
                   failure == null
                       ? encodeResult(channel.alloc(), callId, reply)
-                      : encodeFailure(channel.alloc(), callId, failure)); releaseBytes.run();
+                      : encodeFailure(channel.alloc(), callId, failure));
+              releaseBytes.run();
             },
             channel.eventLoop());
   }

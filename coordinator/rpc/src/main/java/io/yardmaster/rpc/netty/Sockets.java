@@ -1,10 +1,8 @@
 package io.yardmaster.rpc.netty;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +25,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -121,14 +121,21 @@ public final class Sockets {
   }
 
   /** Serializes straight into {@code frame}, which must have room, and returns it. */
-static ByteBuf appendMessage(ByteBuf frame, MessageLite message) {
-int messageBytes = message.getSerializedSize();
-CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), messageBytes));
-try { message.writeTo(output); output.flush(); } catch (IOException e) { frame.release(); throw new UncheckedIOException(e); }
-return frame.writerIndex(frame.writerIndex() + messageBytes);
-}
+  static ByteBuf appendMessage(ByteBuf frame, MessageLite message) {
+    int messageBytes = message.getSerializedSize();
+    CodedOutputStream output =
+        CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), messageBytes));
+    try {
+      message.writeTo(output);
+      output.flush();
+    } catch (IOException e) {
+      frame.release();
+      throw new UncheckedIOException(e);
+    }
+    return frame.writerIndex(frame.writerIndex() + messageBytes);
+  }
 
-/** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
+  /** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
   static void sendFrame(Channel channel, ByteBuf frame) {
     channel.writeAndFlush(frame, channel.voidPromise());
   }

@@ -1,6 +1,5 @@
 package io.yardmaster.rpc.netty;
 
-import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -11,7 +10,6 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** The frames of the storage protocol, and the client's {@code Hello} (N1). */
 final class StorageProtocol implements ClientProtocol<Frame> {
@@ -45,7 +43,8 @@ final class StorageProtocol implements ClientProtocol<Frame> {
   }
 
   static ByteBuf encodeFrame(ByteBufAllocator allocator, Frame frame) {
-return Sockets.appendMessage(Sockets.allocateFrame(allocator, frame.getSerializedSize()), frame);
+    return Sockets.appendMessage(
+        Sockets.allocateFrame(allocator, frame.getSerializedSize()), frame);
   }
 
   static ByteBuf encodeStatusReply(ByteBufAllocator allocator, long callId, Status status) {

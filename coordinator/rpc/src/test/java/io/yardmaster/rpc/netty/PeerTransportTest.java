@@ -1,6 +1,5 @@
 package io.yardmaster.rpc.netty;
 
-import io.yardmaster.rpc.PeerServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.rpc.IoThread;
+import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
@@ -187,24 +187,31 @@ class PeerTransportTest extends TransportFixture {
   }
 
   @Test
-void readsLaterRequestsWhileAcceptedOnesAwaitTheirReplies() {
-Settings settings = Settings.DEFAULTS.with(RpcSettings.RPC_MAX_QUEUED_BYTES, "1MiB");
-NettyTransport server = startTransport(settings);
-NettyTransport client = startTransport();
-CompletableFuture<StringValue> slowReply = new CompletableFuture<>();
-PeerServer.ReservingHandler<StringValue, StringValue> handler = request -> CompletableFuture.completedFuture(request.equals(REQUEST) ? CompletableFuture.completedFuture(request) : slowReply);
-server.register(METHOD, handler);
-StringValue largeRequest = StringValue.of("x".repeat(1 << 20));
+  void readsLaterRequestsWhileAcceptedOnesAwaitTheirReplies() {
+    Settings settings = Settings.DEFAULTS.with(RpcSettings.RPC_MAX_QUEUED_BYTES, "1MiB");
+    NettyTransport server = startTransport(settings);
+    NettyTransport client = startTransport();
+    CompletableFuture<StringValue> slowReply = new CompletableFuture<>();
+    PeerServer.ReservingHandler<StringValue, StringValue> handler =
+        request ->
+            CompletableFuture.completedFuture(
+                request.equals(REQUEST) ? CompletableFuture.completedFuture(request) : slowReply);
+    server.register(METHOD, handler);
+    StringValue largeRequest = StringValue.of("x".repeat(1 << 20));
 
-List<CompletableFuture<StringValue>> slowCalls = new ArrayList<>();
-for (int index = 0; index < 16; index++) { slowCalls.add(client.call(server.getAddress(), METHOD, largeRequest, TIMEOUT)); }
+    List<CompletableFuture<StringValue>> slowCalls = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      slowCalls.add(client.call(server.getAddress(), METHOD, largeRequest, TIMEOUT));
+    }
 
-assertThat(client.call(server.getAddress(), METHOD, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
-slowReply.complete(REQUEST);
-assertThat(slowCalls).allMatch(call -> call.join().equals(REQUEST));
-}
+    assertThat(client.call(server.getAddress(), METHOD, REQUEST, TIMEOUT).join())
+        .isEqualTo(REQUEST);
+    slowReply.complete(REQUEST);
+    assertThat(slowCalls).allMatch(call -> call.join().equals(REQUEST));
+  }
 
-@Test void failsCallsAfterClose() {
+  @Test
+  void failsCallsAfterClose() {
     NettyTransport server = startTransport();
     NettyTransport client = startTransport();
 
