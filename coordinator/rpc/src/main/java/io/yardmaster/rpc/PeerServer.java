@@ -22,14 +22,9 @@ public interface PeerServer {
    * rpc_max_queued_bytes}, and so delays no later one.
    */
   @FunctionalInterface
-  interface ReservingHandler<Q, R> extends Handler<Q, R> {
+  interface ReservingHandler<Q, R> {
     /** Completes with the future reply, once the handler has reserved memory for the request. */
     CompletableFuture<CompletableFuture<R>> acceptRequest(Q request);
-
-    @Override
-    default CompletableFuture<R> handleRequest(Q request) {
-      return acceptRequest(request).thenCompose(reply -> reply);
-    }
   }
 
   /** Accepts tablet reports. */
@@ -42,6 +37,12 @@ public interface PeerServer {
   /** Sets the handler of {@code method}, which must not have one yet. */
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, Handler<Q, R> handler);
+
+  /** Like {@link #register}. The default suits a transport that has no limit of bytes. */
+  default <Q extends MessageLite, R extends MessageLite> void registerReserving(
+      RpcMethod<Q, R> method, ReservingHandler<Q, R> handler) {
+    register(method, request -> handler.acceptRequest(request).thenCompose(reply -> reply));
+  }
 
   /** Sets the handler of {@code ReportTablets}. Until then, reports are refused with BUSY. */
   void registerReportHandler(ReportHandler handler);

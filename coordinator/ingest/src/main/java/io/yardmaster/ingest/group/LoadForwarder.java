@@ -9,7 +9,6 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
@@ -57,9 +56,10 @@ public final class LoadForwarder implements LoadCommitter {
     this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.localCommitter = localCommitter;
-    PeerServer.ReservingHandler<ForwardedLoad, ForwardReply> handler =
-        load -> receiveLoad(load, forwardCommitter);
-    context.cluster().peerServer().register(FORWARD, handler);
+    context
+        .cluster()
+        .peerServer()
+        .registerReserving(FORWARD, load -> receiveLoad(load, forwardCommitter));
   }
 
   @Override

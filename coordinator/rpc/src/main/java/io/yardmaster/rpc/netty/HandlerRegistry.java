@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class HandlerRegistry implements PeerServer {
   private volatile ReportHandler reportHandler = _ -> Status.BUSY;
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
-      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+      RpcMethod<Q, R> method, BiFunction<Q, Runnable, CompletableFuture<R>> handler) {
     CompletableFuture<R> handleEncodedRequest(ByteBuffer request, Runnable reservationListener)
         throws IOException {
       return handleRequest(method.requestParser().parseFrom(request), reservationListener);
@@ -37,7 +38,7 @@ final class HandlerRegistry implements PeerServer {
     CompletableFuture<R> handleRequest(Q request, Runnable reservationListener) {
       CompletableFuture<R> result = new CompletableFuture<>();
       CompletableFuture.completedFuture(request)
-          .thenCompose(_ -> callHandler(request, reservationListener))
+          .thenCompose(_ -> handler.apply(request, reservationListener))
           .whenComplete(
               (reply, failure) -> {
                 if (failure == null) {
@@ -47,18 +48,6 @@ final class HandlerRegistry implements PeerServer {
                 }
               });
       return result;
-    }
-
-    private CompletableFuture<R> callHandler(Q request, Runnable reservationListener) {
-      return handler instanceof ReservingHandler<Q, R> reserving
-          ? reserving
-              .acceptRequest(request)
-              .thenCompose(
-                  reply -> {
-                    reservationListener.run();
-                    return reply;
-                  })
-          : handler.handleRequest(request);
     }
 
     private RuntimeException convertFailure(Throwable failure) {
@@ -78,10 +67,31 @@ final class HandlerRegistry implements PeerServer {
   @Override
   public <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    addRegistration(new Registration<>(method, (request, _) -> handler.handleRequest(request)));
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerReserving(
+      RpcMethod<Q, R> method, ReservingHandler<Q, R> handler) {
+    addRegistration(
+        new Registration<>(
+            method,
+            (request, reservationListener) ->
+                handler
+                    .acceptRequest(request)
+                    .thenCompose(
+                        reply -> {
+                          reservationListener.run();
+                          return reply;
+                        })));
+  }
+
+  private void addRegistration(Registration<?, ?> registration) {
+    String name = registration.method().name();
     checkState(
-        registrations.putIfAbsent(method.name(), new Registration<>(method, handler)) == null,
+        registrations.putIfAbsent(name, registration) == null,
         "method=%s already has a handler",
-        method.name());
+        name);
   }
 
   @Override

@@ -159,6 +159,12 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   }
 
   @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerReserving(
+      RpcMethod<Q, R> method, ReservingHandler<Q, R> handler) {
+    handlers.registerReserving(method, handler);
+  }
+
+  @Override
   public void registerReportHandler(ReportHandler handler) {
     handlers.registerReportHandler(handler);
   }

@@ -196,7 +196,7 @@ class PeerTransportTest extends TransportFixture {
         request ->
             CompletableFuture.completedFuture(
                 request.equals(REQUEST) ? CompletableFuture.completedFuture(request) : slowReply);
-    server.register(METHOD, handler);
+    server.registerReserving(METHOD, handler);
     StringValue largeRequest = StringValue.of("x".repeat(1 << 20));
 
     List<CompletableFuture<StringValue>> slowCalls = new ArrayList<>();
