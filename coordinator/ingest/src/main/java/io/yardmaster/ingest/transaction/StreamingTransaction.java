@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.metadata.MetadataImage;
+import java.util.function.Supplier;
 import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.PartitionVersion;
@@ -9,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The transaction of a load that is too large to buffer, as its own thread sees it. That thread
- * parses and encodes the next chunk while the event loop writes a window of earlier ones.
+ * parses the next chunk while a worker encodes one, and the event loop writes a window of earlier ones.
  */
 public final class StreamingTransaction {
   private final TransactionContext context;
@@ -18,7 +20,8 @@ public final class StreamingTransaction {
   private final CompletableFuture<LoadTransaction> transaction;
   private CommitOptions options;
   private CompletableFuture<LoadTransaction> windowOpened;
-  private CompletableFuture<?> previousWrite;
+  private CompletableFuture<?> previousWriteStarted;
+private CompletableFuture<?> previousWrite;
   private long chunkNumber;
 
   public StreamingTransaction(
@@ -29,7 +32,8 @@ public final class StreamingTransaction {
     transaction =
         LoadTransaction.begin(context, LoadTransaction.Kind.STREAM, schema, options.twoPhase());
     windowOpened = transaction;
-    previousWrite = transaction;
+    previousWriteStarted = transaction;
+previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();
   }
@@ -39,18 +43,20 @@ public final class StreamingTransaction {
    * for the {@code deadline} after that wait.
    */
   public void writeRows(PartitionedRows rows, LongSupplier deadline) {
-    Chunk chunk = prepareChunk(rows);
-    long deadlineNanos = deadline.getAsLong();
-    windowOpened =
-        transaction.thenComposeAsync(
-            open -> open.writeChunk(chunk, deadlineNanos).thenApply(_ -> open), context.loop());
+    Futures.await(windowOpened);
+long deadlineNanos = deadline.getAsLong();
+CompletableFuture<Chunk> encoded = CompletableFuture.supplyAsync(createEncoder(rows), context.workers());
+CompletableFuture<CompletableFuture<LoadTransaction>> started = transaction.thenCombineAsync(encoded, (open, chunk) -> open.writeChunk(chunk, deadlineNanos).thenApply(_ -> open), context.loop());
+previousWriteStarted = started;
+windowOpened = started.thenCompose(write -> write);
     previousWrite = windowOpened.thenComposeAsync(LoadTransaction::awaitMajority, context.loop());
   }
 
   /** Blocks like {@link #writeRows}, and then commits asynchronously. */
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
-    Chunk chunk = prepareChunk(lastRows);
+    Chunk chunk = createEncoder(lastRows).get();
+Futures.await(windowOpened);
     long deadlineNanos = deadline.getAsLong();
     return transaction
         .thenComposeAsync(
@@ -74,13 +80,9 @@ public final class StreamingTransaction {
   }
 
   public void abort() {
-    transaction.thenAcceptAsync(
-        open -> open.abort("the load failed before its end"), context.loop());
+    // A write that started after the abort would leave its rowsets on the nodes.
+previousWriteStarted.handle((_, _) -> transaction).thenCompose(opened -> opened).thenAcceptAsync(open -> open.abort("the load failed before its end"), context.loop());
   }
 
-  private Chunk prepareChunk(PartitionedRows rows) {
-    Chunk chunk = Chunk.Rows.encode(schema, rows, context.getImage(), chunkNumber++);
-    Futures.await(windowOpened);
-    return chunk;
-  }
+  private Supplier<Chunk> createEncoder(PartitionedRows rows) { MetadataImage image = context.getImage(); long sequenceNumber = chunkNumber++; return () -> Chunk.Rows.encode(schema, rows, image, sequenceNumber); }
 }
