@@ -108,21 +108,23 @@ class LargeGroupTest {
   }
 
   /** Other tables or queries can cause such latency, which smaller groups would not shorten. */
-@Test
-void keepsItsThroughputWhileEveryWriteTakesSeconds() {
-cluster.nodes.forEach(node -> node.replyDelayMillis = 4_500);
-List<CompletableFuture<LoadResult>> results = new ArrayList<>();
+  @Test
+  void keepsItsThroughputWhileEveryWriteTakesSeconds() {
+    cluster.nodes.forEach(node -> node.replyDelayMillis = 4_500);
+    List<CompletableFuture<LoadResult>> results = new ArrayList<>();
 
-for (int index = 0; index < 120; index++) {
-results.add(submitLoad(table, /* firstId= */ 0, 1 << 16));
-cluster.loop.advanceMillis(500);
-}
-cluster.loop.advanceMillis(15_000);
+    for (int index = 0; index < 120; index++) {
+      results.add(submitLoad(table, /* firstId= */ 0, 1 << 16));
+      cluster.loop.advanceMillis(500);
+    }
+    cluster.loop.advanceMillis(15_000);
 
-assertThat(results).filteredOn(result -> result.state() == Future.State.SUCCESS).hasSameSizeAs(results);
-}
+    assertThat(results)
+        .filteredOn(result -> result.state() == Future.State.SUCCESS)
+        .hasSameSizeAs(results);
+  }
 
-private CompletableFuture<LoadResult> submitLoad(int index) {
+  private CompletableFuture<LoadResult> submitLoad(int index) {
     return submitLoad(table, (long) index * ROW_COUNT, ROW_COUNT);
   }
 

@@ -105,6 +105,9 @@ public final class InsertRows implements ParseTreeListener {
    * Returns the text of the number's value, which a text column stores: 007 is 7, and .5 is 0.5.
    */
   private static String formatNumber(String literal, boolean negative) {
+    if (literal.charAt(0) > '0' && !literal.endsWith(".")) {
+      return negative ? "-" + literal : literal;
+    }
     String digits =
         CharMatcher.is('.').trimTrailingFrom(CharMatcher.is('0').trimLeadingFrom(literal));
     String magnitude = digits.isEmpty() || digits.startsWith(".") ? "0" + digits : digits;

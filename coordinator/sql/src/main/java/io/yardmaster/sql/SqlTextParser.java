@@ -143,6 +143,9 @@ public final class SqlTextParser {
 
   /** Bounds the recursion that needs no parentheses, such as that of NOT, INTERVAL and signs. */
   private static final class DepthLimitedParser extends SqlParser {
+    /** A check reads the clock, which takes as long as parsing a literal. */
+    private static final int TOKENS_PER_CHECK = 16;
+
     private int depth;
 
     DepthLimitedParser(SqlText text) {
@@ -164,7 +167,9 @@ public final class SqlTextParser {
 
     @Override
     public Token consume() {
-      RequestControl.checkCurrent();
+      if (getCurrentToken().getTokenIndex() % TOKENS_PER_CHECK == 0) {
+        RequestControl.checkCurrent();
+      }
       return super.consume();
     }
 

@@ -57,8 +57,12 @@ public final class Syntax {
   public static String decodeString(Token token) {
     String text = token.getText();
     char quote = text.charAt(text.length() - 1);
+    int start = text.indexOf(quote) + 1;
+    if (text.indexOf(quote, start) == text.length() - 1 && text.indexOf('\\') < 0) {
+      return text.substring(start, text.length() - 1);
+    }
     StringBuilder value = new StringBuilder(text.length());
-    for (int index = text.indexOf(quote) + 1; index < text.length() - 1; index++) {
+    for (int index = start; index < text.length() - 1; index++) {
       char character = text.charAt(index);
       if (character == '\\') {
         value.append(decodeEscape(text.charAt(++index)));

@@ -3,11 +3,15 @@ package io.yardmaster.ingest.group;
 import java.time.Duration;
 
 /**
- * Limits the bytes that a partition's groups write at once to what the nodes have recently taken in 10 s. Concurrent writes share the nodes, so without a limit overloaded nodes would write
- * a part of each group, and all of them would time out.
+ * Limits the bytes that a partition's groups write at once to what the nodes have recently taken in
+ * 10 s. Concurrent writes share the nodes, so without a limit overloaded nodes would write a part
+ * of each group, and all of them would time out.
  */
 final class GroupWindow {
-  /** A third of the default {@code load_commit_timeout}. A smaller window only prevents timeouts: while the duration is latency, it lowers the throughput. */
+  /**
+   * A third of the default {@code load_commit_timeout}. A smaller window only prevents timeouts:
+   * while the duration is latency, it lowers the throughput.
+   */
   private static final long TARGET_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long MIN_BYTES = 1 << 20;

@@ -1,17 +1,18 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.metadata.MetadataImage;
-import java.util.function.Supplier;
 import io.yardmaster.common.Futures;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.PartitionVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The transaction of a load that is too large to buffer, as its own thread sees it. That thread
- * parses the next chunk while a worker encodes one, and the event loop writes a window of earlier ones.
+ * parses the next chunk while a worker encodes one, and the event loop writes a window of earlier
+ * ones.
  */
 public final class StreamingTransaction {
   private final TransactionContext context;
@@ -21,7 +22,7 @@ public final class StreamingTransaction {
   private CommitOptions options;
   private CompletableFuture<LoadTransaction> windowOpened;
   private CompletableFuture<?> previousWriteStarted;
-private CompletableFuture<?> previousWrite;
+  private CompletableFuture<?> previousWrite;
   private long chunkNumber;
 
   public StreamingTransaction(
@@ -33,7 +34,7 @@ private CompletableFuture<?> previousWrite;
         LoadTransaction.begin(context, LoadTransaction.Kind.STREAM, schema, options.twoPhase());
     windowOpened = transaction;
     previousWriteStarted = transaction;
-previousWrite = transaction;
+    previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();
   }
@@ -44,11 +45,16 @@ previousWrite = transaction;
    */
   public void writeRows(PartitionedRows rows, LongSupplier deadline) {
     Futures.await(windowOpened);
-long deadlineNanos = deadline.getAsLong();
-CompletableFuture<Chunk> encoded = CompletableFuture.supplyAsync(createEncoder(rows), context.workers());
-CompletableFuture<CompletableFuture<LoadTransaction>> started = transaction.thenCombineAsync(encoded, (open, chunk) -> open.writeChunk(chunk, deadlineNanos).thenApply(_ -> open), context.loop());
-previousWriteStarted = started;
-windowOpened = started.thenCompose(write -> write);
+    long deadlineNanos = deadline.getAsLong();
+    CompletableFuture<Chunk> encoded =
+        CompletableFuture.supplyAsync(createEncoder(rows), context.workers());
+    CompletableFuture<CompletableFuture<LoadTransaction>> started =
+        transaction.thenCombineAsync(
+            encoded,
+            (open, chunk) -> open.writeChunk(chunk, deadlineNanos).thenApply(_ -> open),
+            context.loop());
+    previousWriteStarted = started;
+    windowOpened = started.thenCompose(write -> write);
     previousWrite = windowOpened.thenComposeAsync(LoadTransaction::awaitMajority, context.loop());
   }
 
@@ -56,7 +62,7 @@ windowOpened = started.thenCompose(write -> write);
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
     Chunk chunk = createEncoder(lastRows).get();
-Futures.await(windowOpened);
+    Futures.await(windowOpened);
     long deadlineNanos = deadline.getAsLong();
     return transaction
         .thenComposeAsync(
@@ -81,8 +87,15 @@ Futures.await(windowOpened);
 
   public void abort() {
     // A write that started after the abort would leave its rowsets on the nodes.
-previousWriteStarted.handle((_, _) -> transaction).thenCompose(opened -> opened).thenAcceptAsync(open -> open.abort("the load failed before its end"), context.loop());
+    previousWriteStarted
+        .handle((_, _) -> transaction)
+        .thenCompose(opened -> opened)
+        .thenAcceptAsync(open -> open.abort("the load failed before its end"), context.loop());
   }
 
-  private Supplier<Chunk> createEncoder(PartitionedRows rows) { MetadataImage image = context.getImage(); long sequenceNumber = chunkNumber++; return () -> Chunk.Rows.encode(schema, rows, image, sequenceNumber); }
+  private Supplier<Chunk> createEncoder(PartitionedRows rows) {
+    MetadataImage image = context.getImage();
+    long sequenceNumber = chunkNumber++;
+    return () -> Chunk.Rows.encode(schema, rows, image, sequenceNumber);
+  }
 }
