@@ -50,6 +50,11 @@ public final class AdmissionSettings {
           "query_result_cache_bytes",
           "8GiB",
           "The size of the result cache; at most a quarter of the heap is used. 0 turns off the cache and the sharing of running scans.");
+  public static final Setting<Long> KEY_INDEX_BYTES =
+      Setting.ofBytes(
+          "key_index_bytes",
+          "0",
+          "The memory outside the heap for the current rows of upserted keys, with which cached results follow loads without reading the nodes. 0 means a quarter of the heap's size.");
   public static final Setting<Integer> CACHE_BUILD_CONCURRENCY =
       Setting.ofInt(
           "query_result_cache_build_concurrency",
@@ -116,7 +121,8 @@ public final class AdmissionSettings {
           WORKER_THREAD_COUNT,
           PLAN_CACHE_BYTES,
           RESULT_CACHE_BYTES,
-          CACHE_BUILD_CONCURRENCY,
+KEY_INDEX_BYTES,
+CACHE_BUILD_CONCURRENCY,
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,
           EXPORT_CONCURRENCY,

@@ -23,6 +23,8 @@ public enum MemoryShare {
 
   /** The changed rows that advance cached results to later versions. */
   DELTAS,
+  /** The current rows of upserted keys, which are outside the heap and in addition to it. */
+  KEY_INDEX,
   /** The packets and tokens of long statements. */
   STATEMENT_TEXT,
   /** Syntax trees, and plans under construction. */

@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import static io.yardmaster.admission.AdmissionSettings.KEY_INDEX_BYTES;
 import static io.yardmaster.admission.AdmissionSettings.MAX_LOAD_MEMORY;
 import static io.yardmaster.admission.AdmissionSettings.PLAN_CACHE_BYTES;
 import static io.yardmaster.admission.AdmissionSettings.QUERY_MEMORY_PERCENT;
@@ -68,6 +69,11 @@ final class MemoryTree {
     budgets.put(
         MemoryShare.UNREAD_RESULTS,
         new Budget("unread_results", DERIVED_LIMIT, queryBytes / 4 * 3, registry));
+    long indexBytes = settings.get(KEY_INDEX_BYTES);
+    budgets.put(
+        MemoryShare.KEY_INDEX,
+        new Budget(
+            "key_index", KEY_INDEX_BYTES.name(), indexBytes > 0 ? indexBytes : heapBytes / 4, registry));
     return budgets;
   }
 

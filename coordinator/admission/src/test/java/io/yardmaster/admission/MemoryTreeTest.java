@@ -110,10 +110,10 @@ class MemoryTreeTest {
     assertThat(budget.tryReserve(1)).isFalse();
   }
 
-  /** Leaves out the shares that are parts of others. */
+  /** Leaves out the shares that are parts of others, or outside the heap. */
   private static List<Budget> listBranches(Admission admission) {
     return EnumSet.complementOf(
-            EnumSet.of(MemoryShare.UNREAD_RESULTS, MemoryShare.RETAINED_PARSE_TREES))
+            EnumSet.of(MemoryShare.UNREAD_RESULTS, MemoryShare.RETAINED_PARSE_TREES, MemoryShare.KEY_INDEX))
         .stream()
         .map(admission::getMemory)
         .toList();

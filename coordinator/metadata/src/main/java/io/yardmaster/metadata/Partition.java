@@ -112,6 +112,14 @@ public record Partition(
     return writes.sumBound() > 0 || committedVersion == INITIAL_VERSION;
   }
 
+  /**
+   * Returns false only if no visible version has deleted a key. The loads of an adopted partition,
+   * or from before {@link Feature#LOAD_INDEXES}, may not have said whether they did.
+   */
+  public boolean mayHaveDeletedKeys() {
+    return !isEmpty() && (writes.firstLoadIndex() == 0 || writes.lastDeletionIndex() > 0);
+  }
+
   /** Returns whether no load is visible. Queries skip such a partition: it may lack replicas. */
   public boolean isEmpty() {
     return visibleVersion == INITIAL_VERSION;

@@ -1,5 +1,6 @@
 package io.yardmaster.query.dispatch;
 
+import java.util.function.Function;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
@@ -22,12 +23,11 @@ import java.util.function.LongConsumer;
 public record DispatchingTabletScanner(
     StageDispatcher dispatcher, MetadataView metadata, EventLoop clock) implements TabletScanner {
   @Override
-  public CompletableFuture<TabletScanner.Result> scanTablets(
+  public CompletableFuture<TabletScanner.Cost> streamTablets(
       Partition partition,
       IntList buckets,
       TabletScanner.PlanFactory planFactory,
-      LongConsumer sizeCheck,
-      Duration timeout) {
+      Function<List<ColumnBatch>, CompletableFuture<?>> consumer, Duration timeout) {
     MetadataImage image = metadata.getImage();
     // Replicas may have moved since that version.
     Partition placed =
@@ -47,7 +47,7 @@ public record DispatchingTabletScanner(
             new ReplicaFailures());
 
     StageOutput output = dispatcher.startStage(stage, context);
-    return collectOutput(output, new ArrayList<>(), 0, sizeCheck)
+    return consumeOutput(output, consumer)
         .whenComplete((_, _) -> output.close());
   }
 
@@ -61,8 +61,8 @@ public record DispatchingTabletScanner(
     return plan.addAllNodes(planFactory.createPlan(buckets)).build();
   }
 
-  private static CompletableFuture<TabletScanner.Result> collectOutput(
-      StageOutput output, List<ColumnBatch> batches, long outputBytes, LongConsumer sizeCheck) {
+  private static CompletableFuture<TabletScanner.Cost> consumeOutput(
+      StageOutput output, Function<List<ColumnBatch>, CompletableFuture<?>> consumer) {
     return output
         .fetchBatches()
         .thenCompose(
@@ -70,15 +70,9 @@ public record DispatchingTabletScanner(
               if (fetched.isEmpty()) {
                 ScanStatistics cost = output.sumStatistics();
                 return CompletableFuture.completedFuture(
-                    new TabletScanner.Result(
-                        batches, outputBytes, cost.scannedRowCount(), cost.nodeNanos()));
+                    new TabletScanner.Cost(cost.scannedRowCount(), cost.nodeNanos()));
               }
-
-              long totalBytes =
-                  outputBytes + fetched.stream().mapToLong(ColumnBatch::getSerializedSize).sum();
-              sizeCheck.accept(totalBytes);
-              batches.addAll(fetched);
-              return collectOutput(output, batches, totalBytes, sizeCheck);
+              return consumer.apply(fetched).thenCompose(_ -> consumeOutput(output, consumer));
             });
   }
 }

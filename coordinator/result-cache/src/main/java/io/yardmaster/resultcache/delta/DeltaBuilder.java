@@ -1,77 +1,111 @@
 package io.yardmaster.resultcache.delta;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.resultcache.keyindex.KeyIndex;
+import io.yardmaster.resultcache.keyindex.KeyIndexes;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes the deltas that need stored rows, from the writes that this coordinator has. Confined to
- * the event loop.
+ * Computes the deltas that need stored rows, from the writes that this coordinator has. The owner
+ * of a partition's deltas also keeps its key index, which must see every version in order. Confined
+ * to the event loop.
  */
 final class DeltaBuilder {
+  /** Beyond so many reads, a reader is better served by a scan. */
+  static final int MAX_READ_COUNT = 32;
+
   private static final Logger logger = LoggerFactory.getLogger(DeltaBuilder.class);
 
-  /** Beyond so many reads, a reader is better served by a scan. */
-  private static final int MAX_READ_COUNT = 32;
+  /** A pushed chunk can arrive after its version, and skipping that would cost the index. */
+  private static final Duration MAX_CHUNK_DELAY = Duration.ofMillis(500);
 
-  /** The keys, replies, images and deltas of a read, for each column of each written row. */
-  private static final long READ_BYTES_PER_VALUE = 80;
+  private static final Duration CHUNK_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final DeltaContext context;
+  private final Subscriptions subscriptions;
   private final PartitionLogs logs;
+  private final KeyIndexes indexes;
   private final NodeReader reader;
   private final PartitionTaskQueue queue;
   private final Map<Long, ReadHints> hintsByPartitionId = new HashMap<>();
 
-  DeltaBuilder(DeltaContext context, PartitionLogs logs, TabletScanner scanner) {
+  DeltaBuilder(
+      DeltaContext context,
+      Subscriptions subscriptions,
+      PartitionLogs logs,
+      KeyIndexes indexes,
+      TabletScanner scanner) {
     this.context = context;
+    this.subscriptions = subscriptions;
     this.logs = logs;
+    this.indexes = indexes;
     reader = new NodeReader(context, scanner);
     queue = new PartitionTaskQueue(context.loop());
   }
 
   /** Stores those missing deltas of {@code range} that can be computed. */
   CompletableFuture<Void> buildDeltas(DeltaRange range) {
-    ReadHints hints = hintsByPartitionId.computeIfAbsent(range.partitionId(), _ -> new ReadHints());
-    hints.addColumns(range.columns());
-    return queue.submitTask(range.partitionId(), () -> buildMissingDeltas(range, hints));
+    return queue.submitTask(
+        range.partitionId(),
+        () -> awaitChunks(range).thenCompose(_ -> buildMissingDeltas(range)));
   }
 
-  void removeUnusedHints(LongPredicate hasSubscriber) {
-    hintsByPartitionId.keySet().removeIf(partitionId -> !hasSubscriber.test(partitionId));
+  /** Call it every second. */
+  void releaseUnusedState() {
+    hintsByPartitionId.keySet().removeIf(partitionId -> !subscriptions.hasSubscriber(partitionId));
+    indexes.releaseMemory(
+        partitionId ->
+            subscriptions.hasSubscriber(partitionId) && context.findTable(partitionId) != null);
   }
 
-  private CompletableFuture<Void> buildMissingDeltas(DeltaRange range, ReadHints hints) {
+  private CompletableFuture<Void> awaitChunks(DeltaRange range) {
+    OptionalLong indexVersion = indexes.findVersion(range.partitionId());
+    if (indexVersion.isEmpty()
+        || indexVersion.getAsLong() >= range.toVersion()
+        || !logs.awaitsChunks(range.withFromVersion(indexVersion.getAsLong()), MAX_CHUNK_DELAY)) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    context.loop().schedule(CHUNK_POLL_INTERVAL, () -> delay.complete(null));
+    return delay.thenCompose(_ -> awaitChunks(range));
+  }
+
+  private CompletableFuture<Void> buildMissingDeltas(DeltaRange range) {
     Table table = context.findTable(range.partitionId());
     CompletableFuture<Void> result = CompletableFuture.allOf();
-    if (table == null) {
+    if (table == null || logs.findMissingRange(range).isEmpty()) {
       return result;
     }
-    long valuesPerRow = table.getKeyColumns().size() + (long) hints.getColumns().size();
-    List<List<List<VisibleWrite>>> rounds =
-        splitWrites(
-                findWrites(range), logs.getWorkingBytes() / (READ_BYTES_PER_VALUE * valuesPerRow))
-            .stream()
-            .filter(writes -> writes.getFirst().change().version() <= range.toVersion())
-            .map(writes -> groupWrites(table, writes))
+    ReadHints hints = hintsByPartitionId.computeIfAbsent(range.partitionId(), _ -> new ReadHints());
+    long indexVersion = indexes.findVersion(range.partitionId()).orElse(Long.MAX_VALUE);
+    List<VisibleWrite> writes = findWrites(range, indexVersion);
+    ImageColumns columns = ImageColumns.of(table, chooseColumns(range, writes, hints));
+    long maxRowCount = logs.getWorkingBytes() / UpsertResolver.estimateBytesPerRow(columns);
+    List<List<VisibleWrite>> groups =
+        groupWrites(writes, maxRowCount, indexVersion).stream()
+            .filter(group -> group.getFirst().change().version() <= range.toVersion())
             .toList();
-    if (rounds.stream().mapToInt(List::size).sum() <= MAX_READ_COUNT) {
-      for (List<List<VisibleWrite>> groups : rounds) {
-        result = result.thenCompose(_ -> buildGroups(table, groups, hints));
+    if (groups.size() <= MAX_READ_COUNT) {
+      for (List<VisibleWrite> group : groups) {
+        Supplier<CompletableFuture<List<StoredDelta>>> step = planGroup(table, columns, group, hints);
+        result = result.thenComposeAsync(_ -> storeDeltas(group, step.get()), context.loop());
       }
     }
     return result.exceptionally(
@@ -84,95 +118,156 @@ final class DeltaBuilder {
         });
   }
 
-  /** A read takes the later versions along, so that slow reads cannot fall ever further behind. */
-  private List<VisibleWrite> findWrites(DeltaRange range) {
+  /**
+   * Starts at the index if all versions since then can be computed. It also takes later versions
+   * along, so that slow reads cannot fall ever further behind.
+   */
+  private List<VisibleWrite> findWrites(DeltaRange range, long indexVersion) {
     List<VisibleWrite> writes = new ArrayList<>(logs.findWritesWithoutDelta(range));
-    if (!writes.isEmpty()) {
-      writes.addAll(
+    if (writes.isEmpty()) {
+      return writes;
+    }
+    long skippedCount = range.fromVersion() - indexVersion;
+    if (skippedCount > 0) {
+      List<VisibleWrite> earlier =
           logs.findWritesWithoutDelta(
               new DeltaRange(
-                  range.partitionId(),
-                  range.toVersion(),
-                  range.toVersion() + MAX_READ_COUNT / 2,
-                  range.columns())));
+                  range.partitionId(), indexVersion, range.fromVersion(), range.columns()));
+      writes.addAll(0, earlier.size() == skippedCount ? earlier : List.of());
+    }
+    long lastVersion = range.toVersion();
+    for (VisibleWrite later :
+        logs.findWritesWithoutDelta(
+            new DeltaRange(
+                range.partitionId(),
+                lastVersion,
+                lastVersion + MAX_READ_COUNT / 2,
+                range.columns()))) {
+      if (later.change().version() != ++lastVersion) {
+        break;
+      }
+      writes.add(later);
     }
     return writes;
   }
 
-  /** Returns runs of at most {@code maxRowCount} rows, or of one write. */
-  private static List<List<VisibleWrite>> splitWrites(List<VisibleWrite> writes, long maxRowCount) {
-    List<List<VisibleWrite>> runs = new ArrayList<>();
+  /** Returns the columns of all readers that {@code writes} have, so that one read serves all. */
+  private List<Column> chooseColumns(DeltaRange range, List<VisibleWrite> writes, ReadHints hints) {
+    hints.setColumns(
+        ColumnRows.mergeColumns(
+            subscriptions.findSubscribedColumns(range.partitionId()).orElse(hints.getColumns()),
+            range.columns()));
+    return hints.getColumns().stream()
+        .filter(DeltaSource::hasExactDeltas)
+        .filter(column -> Iterables.all(writes, write -> write.hasColumns(List.of(column))))
+        .toList();
+  }
+
+  /**
+   * Returns the groups that one read serves: a deletion, or at most {@code maxRowCount} rows of
+   * consecutive versions, or one version. A group never spans the version of the index.
+   */
+  private static List<List<VisibleWrite>> groupWrites(
+      List<VisibleWrite> writes, long maxRowCount, long indexVersion) {
+    List<List<VisibleWrite>> groups = new ArrayList<>();
+    VisibleWrite previous = null;
     long rowCount = 0;
     for (VisibleWrite write : writes) {
       rowCount += write.change().rowCount();
-      if (runs.isEmpty() || rowCount > maxRowCount) {
-        runs.add(new ArrayList<>());
+      boolean extendsGroup =
+          previous instanceof VisibleWrite.Rows
+              && write instanceof VisibleWrite.Rows
+              && previous.change().version() + 1 == write.change().version()
+              && previous.change().version() != indexVersion
+              && rowCount <= maxRowCount;
+      if (!extendsGroup) {
+        groups.add(new ArrayList<>());
         rowCount = write.change().rowCount();
       }
-      runs.getLast().add(write);
+      groups.getLast().add(write);
+      previous = write;
     }
-    return runs;
+    return groups;
   }
 
-  /** Each group reads its own versions. However many keys it has, it costs at most one scan. */
-  private CompletableFuture<Void> buildGroups(
-      Table table, List<List<VisibleWrite>> groups, ReadHints hints) {
-    return CompletableFuture.allOf(
-        groups.stream()
-            .map(group -> buildGroup(table, group, hints))
-            .toArray(CompletableFuture<?>[]::new));
+  /** The read of a deletion starts at once. The returned step follows those of earlier groups. */
+  private Supplier<CompletableFuture<List<StoredDelta>>> planGroup(
+      Table table, ImageColumns columns, List<VisibleWrite> group, ReadHints hints) {
+    if (!(group.getFirst() instanceof VisibleWrite.Deletion deletion)) {
+      return () ->
+          resolveUpserts(
+              table, columns, group.stream().map(VisibleWrite.Rows.class::cast).toList(), hints);
+    }
+    if (table.definition().getKeyModel() == KeyModel.DUPLICATE) {
+      CompletableFuture<StoredDelta> read = reader.readDeletion(deletion, hints.getColumns());
+      return () -> read.thenApply(List::of);
+    }
+    CompletableFuture<StoredDelta> read = reader.readDeletion(deletion, columns.listDeltaColumns());
+    return () ->
+        read.thenComposeAsync(delta -> removeKeys(table, columns, deletion, delta), context.loop());
   }
 
-  private CompletableFuture<Void> buildGroup(
-      Table table, List<VisibleWrite> group, ReadHints hints) {
+  private CompletableFuture<List<StoredDelta>> resolveUpserts(
+      Table table, ImageColumns columns, List<VisibleWrite.Rows> writes, ReadHints hints) {
+    long rowCount = writes.stream().mapToLong(write -> write.change().rowCount()).sum();
+    logs.releaseMemory(rowCount * UpsertResolver.estimateBytesPerRow(columns));
+    IndexSession index = openIndex(table, columns, writes.getFirst().change().before());
+    return releaseAfter(
+        index,
+        new UpsertResolver(context, reader, table, columns, writes, hints, index).resolveWrites());
+  }
+
+  private CompletableFuture<List<StoredDelta>> removeKeys(
+      Table table, ImageColumns columns, VisibleWrite.Deletion deletion, StoredDelta delta) {
+    // A predicate also removes deleted rows with their sequence values (W5), which no scan shows.
+    IndexSession index =
+        table.definition().hasSequenceColumnId()
+            ? null
+            : openIndex(table, columns, deletion.change().before());
+    if (index == null) {
+      return completedFuture(List.of(delta));
+    }
+    return releaseAfter(
+        index,
+        CompletableFuture.supplyAsync(
+                () ->
+                    index.removeKeys(
+                        delta.removed().selectColumns(columns.keys()), deletion.change()),
+                context.getRowExecutor(delta.getRetainedBytes()))
+            .thenCompose(removal -> removal.thenApply(_ -> List.of(delta))));
+  }
+
+  /** Returns null if another coordinator owns the partition, or the index is past {@code before}. */
+  private @Nullable IndexSession openIndex(Table table, ImageColumns columns, Partition before) {
+    if (context.findRemoteOwner(before.id()).isPresent()) {
+      indexes.dropIndex(before.id());
+      return null;
+    }
+    long txnId = logs.findTxnId(before.id(), before.visibleVersion()).orElse(0);
+    KeyIndex index = indexes.acquireIndex(before, txnId, columns.keys(), columns.values());
+    return index == null
+        ? null
+        : new IndexSession(context, reader, indexes, index, table, columns, before);
+  }
+
+  private CompletableFuture<List<StoredDelta>> releaseAfter(
+      @Nullable IndexSession index, CompletableFuture<List<StoredDelta>> deltas) {
+    return index == null
+        ? deltas
+        : deltas.whenCompleteAsync(
+            (_, failure) -> index.releaseIndex(failure == null), context.loop());
+  }
+
+  private CompletableFuture<Void> storeDeltas(
+      List<VisibleWrite> group, CompletableFuture<List<StoredDelta>> deltas) {
     long partitionId = group.getFirst().change().partitionId();
-    return readGroup(table, group, hints)
-        .thenAcceptAsync(deltas -> logs.addDeltas(partitionId, deltas), context.loop())
+    return deltas
+        .thenAcceptAsync(stored -> logs.addDeltas(partitionId, stored), context.loop())
         .exceptionallyComposeAsync(
             failure -> {
               group.forEach(logs::discardWrite);
               return CompletableFuture.failedFuture(failure);
             },
             context.loop());
-  }
-
-  private CompletableFuture<List<StoredDelta>> readGroup(
-      Table table, List<VisibleWrite> group, ReadHints hints) {
-    return group.getFirst() instanceof VisibleWrite.Deletion deletion
-        ? reader.readDeletion(deletion, hints.getColumns()).thenApply(List::of)
-        : reader.readUpserts(
-            table, group.stream().map(VisibleWrite.Rows.class::cast).toList(), hints);
-  }
-
-  /**
-   * Returns the groups that one read serves: a deletion, or the rows of consecutive versions. After
-   * images that are read, and not folded, show only the last of a key's versions in a group.
-   */
-  private static List<List<VisibleWrite>> groupWrites(Table table, List<VisibleWrite> writes) {
-    List<Column> keyColumns = table.getKeyColumns();
-    List<List<VisibleWrite>> groups = new ArrayList<>();
-    Set<List<@Nullable Object>> groupKeys = new HashSet<>();
-    VisibleWrite previous = null;
-    for (VisibleWrite write : writes) {
-      List<List<@Nullable Object>> keys = List.of();
-      if (!RowFolder.canFold(table) && write instanceof VisibleWrite.Rows upsert) {
-        Batch batch = upsert.rows().selectColumns(keyColumns);
-        keys = IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).toList();
-      }
-
-      boolean extendsGroup =
-          previous instanceof VisibleWrite.Rows
-              && write instanceof VisibleWrite.Rows
-              && previous.change().version() + 1 == write.change().version()
-              && Collections.disjoint(groupKeys, keys);
-      if (!extendsGroup) {
-        groups.add(new ArrayList<>());
-        groupKeys.clear();
-      }
-      groups.getLast().add(write);
-      groupKeys.addAll(keys);
-      previous = write;
-    }
-    return groups;
   }
 }

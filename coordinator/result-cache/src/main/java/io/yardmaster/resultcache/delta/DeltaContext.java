@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param workers encodes, decodes and folds rows, which would hold up {@code loop}
  */
 record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Budget memory) {
-  /** Forwarded loads share the connection, and wait behind a message. */
-  static final long MAX_MESSAGE_BYTES = 8 << 20;
+  /** The rows of the largest group fit, and the message fits a frame. */
+  static final long MAX_MESSAGE_BYTES = 56 << 20;
 
   /** Fewer bytes of rows take less time to process than to hand to another thread. */
   private static final long MIN_WORKER_BYTES = 64 << 10;

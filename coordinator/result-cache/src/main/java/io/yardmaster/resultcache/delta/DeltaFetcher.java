@@ -28,6 +28,9 @@ final class DeltaFetcher {
   private static final Logger logger = LoggerFactory.getLogger(DeltaFetcher.class);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
+  /** A reply ends with the delta that reaches this size, since forwarded loads wait behind it. */
+  private static final long FULL_REPLY_BYTES = 4 << 20;
+
   private final DeltaContext context;
   private final Subscriptions subscriptions;
   private final PartitionLogs logs;
@@ -45,7 +48,7 @@ final class DeltaFetcher {
   }
 
   /** Stores those missing deltas of {@code range} that the peer can supply. Never fails. */
-  CompletableFuture<?> fetchDeltas(String address, DeltaRange range) {
+  CompletableFuture<Void> fetchDeltas(String address, DeltaRange range) {
     DeltaRange missing = logs.findMissingRange(range).orElse(null);
     if (missing == null || !context.cluster().peerHealth().checkHealth(address)) {
       return CompletableFuture.allOf();
@@ -63,12 +66,7 @@ final class DeltaFetcher {
         .cluster()
         .peerHealth()
         .callPeer(address, FETCH, request, NodeReader.TIMEOUT)
-        .thenCompose(
-            reply ->
-                CompletableFuture.supplyAsync(
-                    () -> reply.getDeltasList().stream().map(DeltaFetcher::decodeDelta).toList(),
-                    context.getRowExecutor(reply.getSerializedSize())))
-        .thenAcceptAsync(deltas -> logs.addDeltas(range.partitionId(), deltas), context.loop())
+        .thenCompose(reply -> storeReply(address, missing, reply))
         .exceptionally(
             failure -> {
               logger.debug(
@@ -78,6 +76,22 @@ final class DeltaFetcher {
                   failure);
               return null;
             });
+  }
+
+  /** Fetches the rest of {@code range} after a full reply. */
+  private CompletableFuture<Void> storeReply(
+      String address, DeltaRange range, FetchDeltasReply reply) {
+    return CompletableFuture.supplyAsync(
+            () -> reply.getDeltasList().stream().map(DeltaFetcher::decodeDelta).toList(),
+            context.getRowExecutor(reply.getSerializedSize()))
+        .thenComposeAsync(
+            deltas -> {
+              logs.addDeltas(range.partitionId(), deltas);
+              return reply.getSerializedSize() < FULL_REPLY_BYTES
+                  ? CompletableFuture.allOf()
+                  : fetchDeltas(address, range.withFromVersion(deltas.getLast().version()));
+            },
+            context.loop());
   }
 
   /** It never asks a further peer, so two coordinators cannot wait for each other. */
@@ -106,7 +120,7 @@ final class DeltaFetcher {
             .or(columnId -> ColumnRows.findColumn(range.columns(), columnId) >= 0);
     long byteCount = deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum();
     return context.runWithMemory(
-        Math.min(byteCount, DeltaContext.MAX_MESSAGE_BYTES),
+        Math.min(byteCount, 2 * FULL_REPLY_BYTES),
         () -> {
           FetchDeltasReply.Builder reply = FetchDeltasReply.newBuilder();
           long replyBytes = 0;
@@ -117,6 +131,9 @@ final class DeltaFetcher {
               break;
             }
             reply.addDeltas(encoded);
+if (replyBytes >= FULL_REPLY_BYTES) {
+break;
+}
           }
           return CompletableFuture.completedFuture(reply.build());
         });

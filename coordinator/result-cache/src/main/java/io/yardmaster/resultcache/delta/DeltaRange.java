@@ -12,6 +12,10 @@ record DeltaRange(long partitionId, long fromVersion, long toVersion, List<Colum
         fromVersion <= toVersion, "fromVersion=%s exceeds toVersion=%s", fromVersion, toVersion);
   }
 
+  DeltaRange withFromVersion(long version) {
+    return new DeltaRange(partitionId, version, toVersion, columns);
+  }
+
   long countVersions() {
     return toVersion - fromVersion;
   }

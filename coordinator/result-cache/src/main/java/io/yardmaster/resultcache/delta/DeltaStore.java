@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.resultcache.keyindex.KeyIndexes;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.admission.Admission;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>The writer of a transaction pushes the subscribed columns of its rows while the nodes stage
  * them, and replay tells each coordinator which version they became. For a DUPLICATE table that is
  * the delta. Upserts and delete predicates also need the stored rows that they remove, which the
- * table's owner reads from the nodes once for all coordinators. A delta that the owner lacks is
+ * table's owner finds once for all coordinators, in its key index or on the nodes. A delta that the owner lacks is
  * computed here or fetched from any other peer. Everything may be lost at any time, and is then a
  * gap (S13).
  */
@@ -57,9 +58,10 @@ public final class DeltaStore implements DeltaSource {
     subscriptions = new Subscriptions(context);
     logs = new PartitionLogs(context, subscriptions);
     pusher = new ChunkPusher(context, subscriptions, logs);
-    builder = new DeltaBuilder(context, logs, scanner);
+    KeyIndexes indexes = new KeyIndexes(admission.getMemory(MemoryShare.KEY_INDEX), loop, workers);
+builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
-    prefetcher = new Prefetcher(context, this::loadDeltas);
+    prefetcher = new Prefetcher(context, subscriptions, logs, this::loadDeltas);
     loadQueue = new PartitionTaskQueue(loop);
     gapCounter = cluster.meterRegistry().counter("yardmaster.deltas.gaps");
 
@@ -157,8 +159,8 @@ public final class DeltaStore implements DeltaSource {
     context.loop().schedule(Subscriptions.RENEWAL_INTERVAL, this::runMaintenance);
     subscriptions.renewLeases();
     logs.removeExpiredEntries();
-    builder.removeUnusedHints(subscriptions::hasSubscriber);
-    prefetcher.checkTimeouts(subscriptions::hasLocalSubscriber);
+    builder.releaseUnusedState();
+    prefetcher.checkTimeouts();
   }
 
   /** Costs a load and the journal one task each. */

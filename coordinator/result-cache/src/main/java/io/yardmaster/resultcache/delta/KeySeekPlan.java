@@ -82,26 +82,14 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
       Batch keys,
       int minPrefixLength) {
     List<Column> keyColumns = table.getKeyColumns();
-    List<Integer> distributionIndexes =
-        table.definition().getDistribution().getColumnIdsList().stream()
-            .map(columnId -> ColumnRows.findColumn(keyColumns, columnId))
-            .toList();
-    checkArgument(
-        !distributionIndexes.isEmpty() && !distributionIndexes.contains(-1),
-        "tableId=%s is not distributed by key columns",
-        table.id());
-
     this.columns = columns;
     keyTypes = ColumnRows.getTypes(keyColumns);
     keyCount = keys.getRowCount();
     rowsPerTablet = rowCount / bucketCount;
     // Users choose distribution columns with many distinct values.
-    prefixLength = Math.max(minPrefixLength, Collections.max(distributionIndexes) + 1);
+    prefixLength = Math.max(minPrefixLength, Collections.max(KeyBuckets.listDistributionIndexes(table)) + 1);
 
-    int[][] rowsByBucket =
-        BucketHash.groupRows(
-            BucketHash.getBuckets(keys.selectColumns(distributionIndexes), bucketCount),
-            bucketCount);
+    int[][] rowsByBucket = KeyBuckets.groupKeys(table, keys, bucketCount);
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       int[] rows = rowsByBucket[bucket];
       if (rows.length > 0) {

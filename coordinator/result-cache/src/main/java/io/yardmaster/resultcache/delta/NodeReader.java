@@ -1,5 +1,10 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.DataType;
+import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
@@ -20,7 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Turns writes into deltas by reading the rows that they replace or delete. Thread-safe. */
+/** Reads the stored rows that writes replace or delete. Thread-safe. */
 final class NodeReader {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -32,24 +37,25 @@ final class NodeReader {
 
   private static final int MAX_CONCURRENT_SCANS = 48;
 
-  /** A key in the hash table, in the sorted values of the seeks, and in the plan. */
-  private static final long PLANNING_BYTES_PER_KEY = 128;
-
   /** Twice the usual time. It bounds the charge, since elapsed time includes waits for a core. */
   private static final long MAX_NANOS_PER_ROW = 400;
 
-  private record ScannedRows(Batch rows, long scannedRowCount, long nodeNanos) {}
+  record ScannedRows(Batch rows, long scannedRowCount, long nodeNanos) {}
 
   private final DeltaContext context;
   private final TabletScanner scanner;
   private final Counter keyCounter;
-  private final Timer readTimer;
+  private final Counter indexedKeyCounter;
+private final Counter filledRowCounter;
+private final Timer readTimer;
 
   NodeReader(DeltaContext context, TabletScanner scanner) {
     this.context = context;
     this.scanner = scanner;
     keyCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.read.keys");
-    readTimer = context.cluster().meterRegistry().timer("yardmaster.deltas.read.duration");
+    indexedKeyCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.indexed.keys");
+filledRowCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.filled.rows");
+readTimer = context.cluster().meterRegistry().timer("yardmaster.deltas.read.duration");
   }
 
   /** The removed rows are the predicate's matches at the previous version. */
@@ -70,59 +76,58 @@ final class NodeReader {
                 .withReadNanos(limitCharge(result.nodeNanos(), result.scannedRowCount())));
   }
 
-  /** Returns the delta of each of {@code writes}, which are consecutive versions. */
-  CompletableFuture<List<StoredDelta>> readUpserts(
-      Table table, List<VisibleWrite.Rows> writes, ReadHints hints) {
-    // An earlier reader's column may have lost its subscriber, and so its values.
-    List<Column> columns =
-        hints.getColumns().stream()
-            .filter(column -> Iterables.all(writes, write -> write.hasColumns(List.of(column))))
-            .toList();
-    long keyBytes =
-        writes.stream().mapToLong(write -> write.change().rowCount()).sum()
-            * PLANNING_BYTES_PER_KEY;
-    Reservation imageMemory = new Reservation(context.memory());
-    return context
-        .runWithMemory(
-            keyBytes,
-            () -> {
-              KeyImages images = new KeyImages(table, columns, writes, imageMemory);
-              Partition before = writes.getFirst().change().before();
-              KeySeekPlan plan =
-                  new KeySeekPlan(
-                      table,
-                      before.layout().getBucketCount(),
-                      before.rowCount(),
-                      images.getColumns(),
-                      images.getKeys(),
-                      hints.getMinPrefixLength());
-              CompletableFuture<ScannedRows> beforeRows = readKeys(before, plan, hints);
-              Executor executor = context.getRowExecutor(keyBytes);
-              return RowFolder.canFold(table)
-                  ? beforeRows.thenApplyAsync(
-                      read -> divideCost(images.foldWrites(read.rows()), read.nodeNanos()),
-                      executor)
-                  : beforeRows.thenCombineAsync(
-                      readKeys(writes.getLast().change().after(), plan, hints),
-                      (first, last) ->
-                          divideCost(
-                              images.matchImages(first.rows(), last.rows()),
-                              first.nodeNanos() + last.nodeNanos()),
-                      executor);
-            })
-        .whenComplete((_, _) -> imageMemory.release());
+  /** Counts keys that needed no read. */
+  void countIndexedKeys(int keyCount) {
+    indexedKeyCounter.increment(keyCount);
+  }
+
+  /**
+   * Passes all rows of a tablet to {@code consumer}, one batch at a time, and returns the node's
+   * time. No call of {@code consumer} follows the result.
+   */
+  CompletableFuture<Long> readTablet(
+      Partition partition, int bucket, List<Column> columns, Consumer<Batch> consumer) {
+    List<DataType> types = ColumnRows.getTypes(columns);
+    List<PlanNode.Scan> scans = List.of(ScanPlans.createScan(columns, List.of()));
+    return scanner
+        .streamTablets(
+            partition,
+            IntList.of(bucket),
+            buckets -> ScanPlans.createUnion(buckets, _ -> scans),
+            page ->
+                context.runWithMemory(
+                    page.stream().mapToLong(ColumnBatch::getSerializedSize).sum(),
+                    () -> {
+                      for (ColumnBatch batch : page) {
+                        Batch rows = BatchCodec.decode(batch, types);
+                        consumer.accept(rows);
+                        filledRowCounter.increment(rows.getRowCount());
+                      }
+                      return CompletableFuture.allOf();
+                    }),
+            TIMEOUT)
+        .thenApply(cost -> limitCharge(cost.nodeNanos(), cost.scannedRowCount()));
   }
 
   private static long limitCharge(long nodeNanos, long costRows) {
     return Math.min(nodeNanos, MAX_NANOS_PER_ROW * costRows);
   }
 
-  private static List<StoredDelta> divideCost(List<StoredDelta> deltas, long nodeNanos) {
-    return deltas.stream().map(delta -> delta.withReadNanos(nodeNanos / deltas.size())).toList();
-  }
-
-  private CompletableFuture<ScannedRows> readKeys(
-      Partition partition, KeySeekPlan plan, ReadHints hints) {
+  /**
+   * Reads the rows of the distinct {@code keys} at the visible version of {@code partition}.
+   *
+   * @param columns start with the key columns
+   */
+  CompletableFuture<ScannedRows> readKeys(
+      Table table, Partition partition, List<Column> columns, Batch keys, ReadHints hints) {
+    KeySeekPlan plan =
+        new KeySeekPlan(
+            table,
+            partition.layout().getBucketCount(),
+            partition.rowCount(),
+            columns,
+            keys,
+            hints.getMinPrefixLength());
     keyCounter.increment(plan.getKeyCount());
     IntList buckets = plan.getBuckets();
     int scanCount = Math.clamp(plan.getKeyCount() / KEYS_PER_SCAN, 1, MAX_CONCURRENT_SCANS);

@@ -69,6 +69,7 @@ final class PartitionLog {
   private final Map<Long, Long> versionsByTxnId = new HashMap<>();
   private final SequencedMap<Long, PendingWrite> pendingWritesByTxnId = new LinkedHashMap<>();
   private long retainedBytes;
+private long lastReadNanosPerRow = Long.MAX_VALUE;
 
   /** The versions up to this one have had their unneeded columns discarded. */
   private long narrowedVersion;
@@ -117,6 +118,9 @@ final class PartitionLog {
           known.txnId());
     }
 
+    if (delta.readNanos() > 0) {
+      lastReadNanosPerRow = delta.readNanos() / Math.max(1, delta.added().batch().getRowCount());
+    }
     // Images are read again for a reader that needs other columns, which takes the write.
     putVersion(
         delta.version(),
@@ -163,6 +167,17 @@ final class PartitionLog {
     return writes;
   }
 
+  /** Returns whether a version of {@code range} below {@code maxAge} still lacks a chunk. */
+  boolean awaitsChunks(DeltaRange range, Duration maxAge) {
+    return getVersions(range).stream()
+        .anyMatch(
+            version ->
+                version.change() != null
+                    && version.delta() == null
+                    && !isOlderThan(version.arrivalNanos(), maxAge)
+                    && !version.write().isComplete(version.change()));
+  }
+
   /** Thread-safe. */
   OptionalLong findTxnId(long versionNumber) {
     Version version = versions.get(versionNumber);
@@ -171,6 +186,11 @@ final class PartitionLog {
 
   long getRetainedBytes() {
     return retainedBytes;
+  }
+
+  /** Returns what the last delta with a known cost took for each added row, or the highest long. */
+  long getLastReadNanosPerRow() {
+    return lastReadNanosPerRow;
   }
 
   /** Returns the age of the lowest version, or zero if there is none. */
@@ -211,6 +231,18 @@ final class PartitionLog {
               version.write().retainColumns(isKept),
               version.delta() == null ? null : version.delta().retainColumns(isKept)));
     }
+  }
+
+  /** Discards the writes of {@code minAge} that only a reader of further columns would need. */
+  void discardResolvedWrites(Duration minAge) {
+    versions.forEach(
+        (versionNumber, version) -> {
+          if (version.change() != null
+              && version.delta() != null
+              && context.loop().nanoTime() - version.arrivalNanos() >= minAge.toNanos()) {
+            discardWrite(versionNumber);
+          }
+        });
   }
 
   /**

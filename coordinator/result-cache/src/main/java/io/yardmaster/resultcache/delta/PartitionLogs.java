@@ -80,9 +80,27 @@ final class PartitionLogs {
     return requireNonNullElse(readNanosByPartitionId.remove(partitionId), 0L);
   }
 
+  /** See {@link PartitionLog#getLastReadNanosPerRow}. */
+  long getLastReadNanosPerRow(long partitionId) {
+    return getOrCreateLog(partitionId).getLastReadNanosPerRow();
+  }
+
   void discardWrite(VisibleWrite write) {
     getOrCreateLog(write.change().partitionId()).discardWrite(write.change().version());
     updateReservation();
+  }
+
+  /** See {@link PartitionLog#awaitsChunks}. */
+  boolean awaitsChunks(DeltaRange range, Duration maxAge) {
+    return getOrCreateLog(range.partitionId()).awaitsChunks(range, maxAge);
+  }
+
+  /** Evicts versions until the budget has {@code byteCount} free, but at most half of the logs. */
+  void releaseMemory(long byteCount) {
+    long missingBytes = byteCount - context.memory().getFreeAmount();
+    if (missingBytes > 0) {
+      shrinkTo(Math.max(retainedBytes - missingBytes, retainedBytes / 2));
+    }
   }
 
   List<VisibleWrite> findWritesWithoutDelta(DeltaRange range) {
@@ -153,7 +171,10 @@ final class PartitionLogs {
   }
 
   private void updateReservation() {
-    long maxBytes = (reservedBytes + context.memory().getFreeAmount()) * MAX_BUDGET_PERCENT / 100;
+    shrinkTo((reservedBytes + context.memory().getFreeAmount()) * MAX_BUDGET_PERCENT / 100);
+  }
+
+  private void shrinkTo(long maxBytes) {
     while (retainedBytes > maxBytes || !reservation.tryGrowTo(retainedBytes, 0)) {
       evictOldestVersions();
     }
@@ -174,11 +195,15 @@ final class PartitionLogs {
     }
     // What only a future subscriber might need goes before what the present ones do need.
     long targetBytes = retainedBytes / 8 * 7;
-    removeUnsubscribedRows(Duration.ZERO);
-    if (retainedBytes > targetBytes) {
-      PartitionLog largest =
-          Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
-      largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
+    for (Duration minAge : List.of(Subscriptions.RENEWAL_INTERVAL, Duration.ZERO)) {
+      logs.forEach(log -> log.discardResolvedWrites(minAge));
+      removeUnsubscribedRows(minAge);
+      if (retainedBytes <= targetBytes) {
+        return;
+      }
     }
+    PartitionLog largest =
+        Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
+    largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
   }
 }

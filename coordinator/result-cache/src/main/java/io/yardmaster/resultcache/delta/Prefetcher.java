@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import java.util.function.IntPredicate;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
 import java.time.Duration;
@@ -19,6 +20,9 @@ import java.util.function.LongPredicate;
 final class Prefetcher {
   /** About 5 ms of node time, which is 20 times the cost of a call. */
   private static final long MIN_COST_ROWS = 32_768;
+
+  /** A read that costs no more than this came from the key index, and waiting saves nothing. */
+  private static final long MAX_INDEXED_NANOS_PER_ROW = 2_000;
 
   /** Bounds the round trips of a lazy read, which can take one for each version. */
   private static final int MAX_UNREAD_VERSIONS = 16;
@@ -45,10 +49,14 @@ final class Prefetcher {
   }
 
   private final DeltaContext context;
+private final Subscriptions subscriptions;
+private final PartitionLogs logs;
   private final Consumer<DeltaRange> loader;
   private final Map<Long, Reader> readersByPartitionId = new ConcurrentHashMap<>();
 
-  Prefetcher(DeltaContext context, Consumer<DeltaRange> loader) {
+  Prefetcher(DeltaContext context, Subscriptions subscriptions, PartitionLogs logs, Consumer<DeltaRange> loader) {
+this.subscriptions = subscriptions;
+this.logs = logs;
     this.context = context;
     this.loader = loader;
   }
@@ -82,13 +90,13 @@ final class Prefetcher {
   }
 
   /** Forgets the idle partitions, and reads the versions that have waited too long. */
-  void checkTimeouts(LongPredicate hasSubscriber) {
+  void checkTimeouts() {
     long nowNanos = context.loop().nanoTime();
     readersByPartitionId
         .entrySet()
         .removeIf(
             entry ->
-                !hasSubscriber.test(entry.getKey())
+                !subscriptions.hasLocalSubscriber(entry.getKey())
                     || nowNanos - entry.getValue().lastReadNanos > IDLE_TIMEOUT.toNanos());
     readersByPartitionId.values().forEach(this::prefetchIfDue);
   }
@@ -109,11 +117,14 @@ final class Prefetcher {
       reader.prefetchedCostRows = 0;
     }
     // One pass over the partition reads any number of keys, so further seeks are better left to it.
-    boolean isCheap = reader.prefetchedCostRows + seekCostRows < last.after().rowCount();
+    boolean isCheap = reader.prefetchedCostRows + seekCostRows < last.after().rowCount()
+ || logs.getLastReadNanosPerRow(last.partitionId()) <= MAX_INDEXED_NANOS_PER_ROW;
     if ((changes.size() >= MAX_UNREAD_VERSIONS && (isCheap || !isLarge))
         || (isLarge && ((seekCostRows >= MIN_COST_ROWS && isCheap) || isOverdue))) {
       reader.lastPrefetchNanos = context.loop().nanoTime();
       reader.prefetchedCostRows += seekCostRows;
+IntPredicate isNeeded = subscriptions.findNeededColumns(last.partitionId());
+reader.columns = reader.columns.stream().filter(column -> isNeeded.test(column.getColumnId())).toList();
       loader.accept(
           new DeltaRange(
               last.partitionId(),

@@ -3,7 +3,7 @@ package io.yardmaster.resultcache.delta;
 import io.yardmaster.protocol.Column;
 import java.util.List;
 
-/** What the earlier reads of one partition tell the next. Only the event loop adds columns. */
+/** What the earlier reads of one partition tell the next. Only the event loop sets columns. */
 final class ReadHints {
   private volatile List<Column> columns = List.of();
   private volatile int minPrefixLength;
@@ -13,8 +13,8 @@ final class ReadHints {
     return columns;
   }
 
-  void addColumns(List<Column> addedColumns) {
-    columns = ColumnRows.mergeColumns(columns, addedColumns);
+  void setColumns(List<Column> newColumns) {
+    columns = newColumns;
   }
 
   /** Returns a number of key columns below which seeks have found too many rows. */

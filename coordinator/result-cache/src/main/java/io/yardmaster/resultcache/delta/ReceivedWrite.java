@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.engine.vector.Batch;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -84,24 +85,34 @@ record ReceivedWrite(
     return ofChunks(keptChunks, omittedIds);
   }
 
+  /** Returns whether all chunks of the write that became {@code change} have arrived. */
+  boolean isComplete(VersionChange change) {
+    long rowCount = 0;
+    for (WrittenChunk chunk : chunks) {
+      if (!(chunk instanceof WrittenChunk.Rows rows)) {
+        return true;
+      }
+      rowCount += rows.pages().stream().mapToLong(Batch::getRowCount).sum();
+    }
+    return !chunks.isEmpty() && rowCount == change.rowCount();
+  }
+
   /**
    * Returns what the nodes applied in {@code change}, or null unless these chunks are exactly that.
    */
   @Nullable VisibleWrite toVisibleWrite(VersionChange change) {
-    if (chunks.isEmpty() || change.lostRowsDiscarded()) {
+    if (!isComplete(change) || change.lostRowsDiscarded()) {
       return null;
     }
     return switch (chunks.getFirst()) {
       case WrittenChunk.Deletion deletion ->
           new VisibleWrite.Deletion(change, deletion.predicate());
-      case WrittenChunk.Rows first -> {
-        ColumnRows rows =
-            ColumnRows.ofChunks(
-                chunks.stream().map(WrittenChunk.Rows.class::cast).toList(), omittedColumnIds);
-        yield rows.batch().getRowCount() == change.rowCount()
-            ? new VisibleWrite.Rows(change, rows, first.partial())
-            : null;
-      }
+      case WrittenChunk.Rows first ->
+          new VisibleWrite.Rows(
+              change,
+              ColumnRows.ofChunks(
+                  chunks.stream().map(WrittenChunk.Rows.class::cast).toList(), omittedColumnIds),
+              first.partial());
     };
   }
 

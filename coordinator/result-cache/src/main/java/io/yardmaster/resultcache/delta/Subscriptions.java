@@ -1,5 +1,8 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import java.util.Optional;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -95,32 +98,57 @@ final class Subscriptions {
     return Maps.filterValues(leasesByPeer, leases -> leases.containsKey(partitionId)).keySet();
   }
 
+  /** Returns the table's columns that have a subscriber, unless some subscriber names none. */
+  Optional<List<Column>> findSubscribedColumns(long partitionId) {
+    Table table = context.findTable(partitionId);
+    IntSet columnIds = findSubscribedColumnIds(partitionId);
+    return table == null || columnIds == null
+        ? Optional.empty()
+        : Optional.of(
+            table.definition().getColumnsList().stream()
+                .map(ColumnDefinition::getColumn)
+                .filter(column -> columnIds.contains(column.getColumnId()))
+                .toList());
+  }
+
   /**
    * Returns a thread-safe test of whether any subscriber needs the column with an id. The delta of
-   * an upsert also needs the key and the delete marker.
+   * an upsert also needs the key, the delete marker and the sequence value.
    */
   IntPredicate findNeededColumns(long partitionId) {
     Table table = context.findTable(partitionId);
-    if (table == null || !context.getImage().supports(Feature.SUBSCRIBED_COLUMNS)) {
+    IntSet columnIds = findSubscribedColumnIds(partitionId);
+    if (table == null || columnIds == null) {
       return _ -> true;
+    }
+    TableDefinition definition = table.definition();
+    if (definition.getKeyModel() != KeyModel.DUPLICATE) {
+      table.getKeyColumns().forEach(column -> columnIds.add(column.getColumnId()));
+    }
+    if (definition.hasDeleteMarkerColumnId()) {
+      columnIds.add(definition.getDeleteMarkerColumnId());
+    }
+    if (definition.hasSequenceColumnId()) {
+      columnIds.add(definition.getSequenceColumnId());
+    }
+    return columnIds::contains;
+  }
+
+  private @Nullable IntSet findSubscribedColumnIds(long partitionId) {
+    if (!context.getImage().supports(Feature.SUBSCRIBED_COLUMNS)) {
+      return null;
     }
     IntSet columnIds = new IntOpenHashSet(listLocalColumnIds(partitionId));
     for (Map<Long, Lease> leases : leasesByPeer.values()) {
       Lease lease = leases.get(partitionId);
       if (lease != null) {
         if (lease.columnIds() == null) {
-          return _ -> true;
+          return null;
         }
         columnIds.addAll(lease.columnIds());
       }
     }
-    if (table.definition().getKeyModel() != KeyModel.DUPLICATE) {
-      table.getKeyColumns().forEach(column -> columnIds.add(column.getColumnId()));
-    }
-    if (table.definition().hasDeleteMarkerColumnId()) {
-      columnIds.add(table.definition().getDeleteMarkerColumnId());
-    }
-    return columnIds::contains;
+    return columnIds;
   }
 
   /** Renews this coordinator's leases, and ends the expired ones of its peers. */

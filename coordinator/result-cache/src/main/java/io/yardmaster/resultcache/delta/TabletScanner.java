@@ -1,5 +1,8 @@
 package io.yardmaster.resultcache.delta;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.util.function.Function;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
@@ -26,16 +29,49 @@ public interface TabletScanner {
   record Result(
       List<ColumnBatch> batches, long outputBytes, long scannedRowCount, long nodeNanos) {}
 
+  /** See {@link Result}. */
+  record Cost(long scannedRowCount, long nodeNanos) {}
+
   /**
    * Reads the ascending {@code buckets} at the visible version of {@code partition}, which may be
    * from an old image.
    *
+   * @param consumer gets the next batches once its last future has completed; a failure ends the scan
+   */
+  CompletableFuture<Cost> streamTablets(
+      Partition partition,
+      IntList buckets,
+      PlanFactory planFactory,
+      Function<List<ColumnBatch>, CompletableFuture<?>> consumer,
+      Duration timeout);
+
+  /**
+   * Like {@link #streamTablets}, but collects the output.
+   *
    * @param sizeCheck gets the size of the output whenever it has grown, and throws to fail the scan
    */
-  CompletableFuture<Result> scanTablets(
+  default CompletableFuture<Result> scanTablets(
       Partition partition,
       IntList buckets,
       PlanFactory planFactory,
       LongConsumer sizeCheck,
-      Duration timeout);
+      Duration timeout) {
+    List<ColumnBatch> batches = new ArrayList<>();
+    AtomicLong outputBytes = new AtomicLong();
+    return streamTablets(
+            partition,
+            buckets,
+            planFactory,
+            page -> {
+              sizeCheck.accept(
+                  outputBytes.addAndGet(
+                      page.stream().mapToLong(ColumnBatch::getSerializedSize).sum()));
+              batches.addAll(page);
+              return CompletableFuture.allOf();
+            },
+            timeout)
+        .thenApply(
+            cost ->
+                new Result(batches, outputBytes.get(), cost.scannedRowCount(), cost.nodeNanos()));
+  }
 }

@@ -49,10 +49,10 @@ class KeyImagesTest {
         createImages(
             List.of(Column.newBuilder().setColumnId(1).setType(Types.STRING).build()),
             new long[100]);
-    Batch storedRow =
-        Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.STRING, "x".repeat(100_000)));
+    images.addBeforeImages(
+        Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.STRING, "x".repeat(100_000))));
 
-    assertThatThrownBy(() -> images.foldWrites(storedRow)).isInstanceOf(RejectedException.class);
+    assertThatThrownBy(images::foldWrites).isInstanceOf(RejectedException.class);
   }
 
   private static KeyImages createImages(List<Column> readerColumns, long[] keys) {
@@ -80,9 +80,8 @@ class KeyImagesTest {
       Admission admission =
           new Admission(
               Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 256 << 20);
-      return new KeyImages(
-          new Table(1, 1, "t", definition, PartitionIndex.EMPTY),
-          readerColumns,
+      Table table = new Table(1, 1, "t", definition, PartitionIndex.EMPTY);
+return new KeyImages(table, ImageColumns.of(table, readerColumns),
           List.of(write),
           new Reservation(admission.getMemory(MemoryShare.DELTAS)));
     }
