@@ -41,6 +41,7 @@ final class BuildScheduler {
   private final BuildPolicy policy;
   private final EntryCopier copier;
   private final BuildQueue queue;
+private final BacklogWatcher watcher;
   private final Executor buildExecutor;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
   private final Supplier<MetadataImage> newestImage;
@@ -61,7 +62,8 @@ final class BuildScheduler {
     this.queue =
         new BuildQueue(
             environment.admission().getQueue(ResourceGroup.CACHE_BUILDS), services.executor());
-    this.buildExecutor = environment.buildExecutor();
+    this.watcher = new BacklogWatcher(environment, services);
+this.buildExecutor = environment.buildExecutor();
     this.scannerFactory = environment.scannerFactory();
   }
 
@@ -128,10 +130,8 @@ final class BuildScheduler {
   void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
     long startNanos = services.clock().nanoTime();
     for (CacheEntry.Claim claim : claims) {
-      var _ =
-          claim
-              .getState()
-              .thenRun(
+watcher.watchEntry(claim);
+var _ = claim.getState().thenRun(
                   () ->
                       services
                           .metrics()

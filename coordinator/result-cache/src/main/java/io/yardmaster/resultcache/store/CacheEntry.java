@@ -39,16 +39,13 @@ final class CacheEntry {
   /** The map's node, the statistics, the futures and the objects of a small state. */
   static final int OVERHEAD_BYTES = 1_024;
 
-  private static final Logger logger = LoggerFactory.getLogger(CacheEntry.class);
+  
 
   /** A superseded state serves the queries that pinned their image before the next one. */
   private static final Duration SUPERSEDED_RETENTION = Duration.ofSeconds(3);
 
   /** The cost of applying one small delta. */
   private static final long COST_PER_DELTA = 50;
-
-  /** Bounds the charge for an advance, whose elapsed time may include a pause. */
-  private static final long MAX_ADVANCE_NANOS_PER_ROW = 5_000;
 
   private static final class Version {
     final CompletableFuture<Optional<EntryState>> state = new CompletableFuture<>();
@@ -77,16 +74,19 @@ final class CacheEntry {
   private final EntryServices services;
   private final EntryStatistics statistics;
   private final CostAccount account = new CostAccount();
+private final EntryAdvancer advancer;
 
   // Guarded by this.
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final Reservation memory;
   private DeltaSource.@Nullable Subscription subscription;
-  private List<Column> inputColumns = List.of();
+  private @Nullable ViewDefinition maintainedView;
   private @Nullable MaintainedDefinition replacement;
   private IntList buckets = IntList.of();
   private long reservedBytes;
-  private long builtNanos;
+  private long claimNanos;
+private long builtNanos;
+private boolean wasBuilt;
   private boolean hasAdvanced;
   private boolean isClosed;
   private volatile double buildPriority;
@@ -97,6 +97,7 @@ final class CacheEntry {
     this.services = services;
     this.statistics = new EntryStatistics(services.clock().nanoTime());
     this.memory = new Reservation(services.memory());
+this.advancer = new EntryAdvancer(key, services, account, statistics);
   }
 
   /** The right to compute the state from which an entry advances. */
@@ -167,18 +168,24 @@ final class CacheEntry {
     return !versions.isEmpty() && reservedBytes == 0;
   }
 
-  /** Returns a future that completes once the running build, if there is one, has ended. */
-  synchronized CompletableFuture<?> awaitBuild() {
-    return isBuilding()
+  /**
+   * Returns a future that completes once the running build has ended, if that is the entry's first.
+   * All queries share such a build however long it takes, as they must after a restart.
+   */
+  synchronized CompletableFuture<?> awaitFirstBuild() {
+    return isBuilding() && !wasBuilt
         ? requireNonNull(versions.firstEntry()).getValue().state
         : CompletableFuture.allOf();
   }
 
-  /** Returns for how long the oldest unfinished advance has been running since the build. */
+  /** Returns for how long the rebuild, or the oldest unfinished advance since it, has been running. */
   synchronized long getLagNanos() {
+    long nowNanos = services.clock().nanoTime();
+    if (isBuilding()) {
+      return nowNanos - claimNanos;
+    }
     for (Version version : versions.values()) {
       if (version.retainedState == null) {
-        long nowNanos = services.clock().nanoTime();
         return Math.min(nowNanos - version.requestedNanos, nowNanos - builtNanos);
       }
     }
@@ -212,12 +219,14 @@ final class CacheEntry {
     buckets = tablets.buckets();
     buildPriority = 0;
     account.beginBuild();
-    if (requested instanceof MaintainedDefinition(ViewDefinition view)) {
-      inputColumns = view.getInputColumns();
-      subscription = services.deltas().subscribe(key.partitionId(), inputColumns);
+    claimNanos = services.clock().nanoTime();
+    EntryDefinition definition = requireNonNullElse(replacement, requested);
+    if (definition instanceof MaintainedDefinition(ViewDefinition view)) {
+      maintainedView = view;
+      subscription = services.deltas().subscribe(key.partitionId(), view.getInputColumns());
     }
     Claim claim =
-        new Claim(requireNonNullElse(replacement, requested), tablets, replacement != null);
+        new Claim(definition, tablets, replacement != null);
     versions.put(tablets.getVersion(), claim.version);
     return claim;
   }
@@ -228,8 +237,8 @@ final class CacheEntry {
    */
   CompletableFuture<Optional<EntryState>> getState(long version, long maxCost) {
     Map.Entry<Long, Version> base;
-    List<Column> columns;
-    Version next;
+    ViewDefinition view;
+Version next;
     synchronized (this) {
       base = versions.floorEntry(version);
       if (base != null && base.getKey() == version) {
@@ -238,7 +247,7 @@ final class CacheEntry {
       if (!isMaintained()) {
         return completedFuture(Optional.empty());
       }
-      columns = inputColumns;
+      view = requireNonNull(maintainedView);
       next = new Version();
       if (base == null) {
         base = requireNonNull(versions.firstEntry());
@@ -251,21 +260,12 @@ final class CacheEntry {
 
     CompletableFuture<Optional<EntryState>> baseState = base.getValue().state;
     if (version < base.getKey()) {
-      return revertState(baseState, readDeltas(version, base.getKey(), columns, maxCost));
+      return revertState(view, baseState, readDeltas(version, base.getKey(), view, maxCost));
     }
-    CompletableFuture<Optional<List<Delta>>> deltas =
-        readDeltas(base.getKey(), version, columns, maxCost);
-    Runnable advance =
-        () ->
-            completeVersion(
-                version,
-                next,
-                baseState.join().map(state -> applyDeltas(state, deltas.join())).orElse(null));
-    if (baseState.isDone() && deltas.isDone()) {
-      advance.run();
-    } else {
-      var _ = baseState.runAfterBothAsync(deltas, advance, services.executor());
-    }
+    var _ =
+        advancer
+            .advanceState(view, baseState, readDeltas(base.getKey(), version, view, maxCost))
+            .thenAccept(state -> completeVersion(version, next, state.orElse(null)));
     return next.state;
   }
 
@@ -327,6 +327,7 @@ final class CacheEntry {
     if (subscription != null) {
       subscription.close();
       subscription = null;
+maintainedView = null;
     }
   }
 
@@ -356,48 +357,24 @@ final class CacheEntry {
   }
 
   private CompletableFuture<Optional<List<Delta>>> readDeltas(
-      long fromVersion, long toVersion, List<Column> columns, long maxCost) {
+      long fromVersion, long toVersion, ViewDefinition view, long maxCost) {
     return (toVersion - fromVersion) * COST_PER_DELTA > maxCost
         ? completedFuture(Optional.empty())
-        : services.deltas().readDeltas(key.partitionId(), fromVersion, toVersion, columns);
+        : services.deltas().readDeltas(key.partitionId(), fromVersion, toVersion, view.getInputColumns());
   }
 
   /** Returns the state before {@code deltas}. It is not stored, so a failure drops nothing. */
   private CompletableFuture<Optional<EntryState>> revertState(
+      ViewDefinition view,
       CompletableFuture<Optional<EntryState>> laterState,
       CompletableFuture<Optional<List<Delta>>> deltas) {
-    return deltas.thenCompose(
-        changes ->
-            changes.isEmpty()
-                ? completedFuture(Optional.empty())
-                : laterState.thenApplyAsync(
-                    state ->
-                        state.map(
-                            later ->
-                                applyDeltas(
-                                    later,
-                                    Optional.of(Lists.transform(changes.get(), Delta::invert)))),
-                    services.executor()));
-  }
-
-  private @Nullable EntryState applyDeltas(EntryState state, Optional<List<Delta>> deltas) {
-    ViewState next = null;
-    long startNanos = services.clock().nanoTime();
-    try {
-      if (deltas.isPresent()) {
-        next = services.advancer().advanceState(state.getViewState(), deltas.get());
-        long rowCount = deltas.get().stream().mapToLong(Delta::getRowCount).sum();
-        account.recordMaintenance(
-            Math.min(
-                services.clock().nanoTime() - startNanos, MAX_ADVANCE_NANOS_PER_ROW * rowCount));
-      }
-    } catch (RuntimeException e) {
-      // An evaluation error may concern rows that the query excludes, so its own scan decides.
-      logger.debug("Cannot advance the entry {}", key, e);
-      statistics.recordFailure(services.clock().nanoTime());
-    }
-    (next == null ? services.metrics().failedAdvances : services.metrics().advances).increment();
-    return next == null ? null : new EntryState.Maintained(next);
+    return deltas
+        .thenApply(changes -> changes.map(present -> Lists.transform(present, Delta::invert)))
+        .thenCompose(
+            inverted ->
+                inverted.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : advancer.advanceInBackground(view, laterState, completedFuture(inverted)));
   }
 
   /** Completes the future outside the lock, because its dependent actions run on this thread. */
@@ -416,6 +393,7 @@ final class CacheEntry {
       version.storedNanos = services.clock().nanoTime();
       if (reservedBytes == 0) {
         builtNanos = version.storedNanos;
+wasBuilt = true;
       }
       if (version.retainedState != null) {
         // Older states would retain the large runs that this rewrite has replaced.

@@ -263,12 +263,12 @@ public final class CacheReader implements AutoCloseable {
 
   /**
    * Returns a copy of {@code state} that is empty once the entry lags by {@code maxLagNanos}. The
-   * advance continues. The time of a running build is no lag.
+   * advance continues. The time of a first build is no lag.
    */
   private CompletableFuture<Optional<EntryState>> limitLag(
       CompletableFuture<Optional<EntryState>> state, CacheEntry entry, long maxLagNanos) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
-    var _ = entry.awaitBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
+    var _ = entry.awaitFirstBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
     return copy;
   }
 

@@ -33,16 +33,21 @@ final class EntryRefresher {
     int group = callCount.getAndUpdate(count -> (count + 1) % GROUP_COUNT);
     for (CacheEntry entry : entries) {
       if (Math.floorMod(HashCommon.mix(entry.getKey().partitionId()), GROUP_COUNT) == group) {
-        PartitionTablets tablets = entry.findTablets(image);
-        if (tablets != null && shouldRefreshEntry(entry, tablets.estimateScanCost())) {
-          var _ = entry.getState(tablets.getVersion(), tablets.estimateScanCost());
-        }
+        refreshEntry(entry, image, clock.nanoTime());
       }
     }
   }
 
-  private boolean shouldRefreshEntry(CacheEntry entry, long scanCost) {
-    Duration idleTime = entry.getStatistics().getIdleTime(clock.nanoTime());
+  /** Starts to advance {@code entry} to the version of {@code image}, unless it has been idle. */
+  static void refreshEntry(CacheEntry entry, MetadataImage image, long nowNanos) {
+    PartitionTablets tablets = entry.findTablets(image);
+    if (tablets != null && shouldRefreshEntry(entry, tablets.estimateScanCost(), nowNanos)) {
+      var _ = entry.getState(tablets.getVersion(), tablets.estimateScanCost());
+    }
+  }
+
+  private static boolean shouldRefreshEntry(CacheEntry entry, long scanCost, long nowNanos) {
+    Duration idleTime = entry.getStatistics().getIdleTime(nowNanos);
     return idleTime.compareTo(MAX_IDLE_TIME) < 0
         && idleTime.toSeconds() * COST_PER_IDLE_SECOND < scanCost;
   }

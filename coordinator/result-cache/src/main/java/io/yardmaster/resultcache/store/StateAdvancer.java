@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.store;
 
+import io.yardmaster.resultcache.view.ViewDefinition;
+import io.yardmaster.resultcache.view.ViewChanges;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.operator.MemoryPool;
@@ -31,14 +33,30 @@ final class StateAdvancer {
 
   /** See {@link ViewState#advance}. Also throws at either limit. */
   @Nullable ViewState advanceState(ViewState state, List<Delta> deltas) {
-    return RequestControl.findCurrent()
-        .orElseGet(() -> new RequestControl(admission, "result_cache", BACKGROUND_TIMEOUT))
-        .<@Nullable ViewState, RuntimeException>callAsCurrent(
+    ViewChanges changes = evaluateDeltas(state.getDefinition(), deltas);
+    return changes == null ? null : applyChanges(state, changes);
+  }
+
+  /** The first half of {@link #advanceState}, which needs no state. */
+  @Nullable ViewChanges evaluateDeltas(ViewDefinition view, List<Delta> deltas) {
+    return findControl()
+        .<@Nullable ViewChanges, RuntimeException>callAsCurrent(
             () ->
-                state.advance(
+                ViewChanges.evaluate(
+                    view,
                     listBatches(deltas, Delta::removed),
                     listBatches(deltas, Delta::added),
                     sharedMemory.createChild("maxAdvanceBytes", maxAdvanceBytes)));
+  }
+
+  @Nullable ViewState applyChanges(ViewState state, ViewChanges changes) {
+    return findControl()
+        .<@Nullable ViewState, RuntimeException>callAsCurrent(() -> state.applyChanges(changes));
+  }
+
+  private RequestControl findControl() {
+    return RequestControl.findCurrent()
+        .orElseGet(() -> new RequestControl(admission, "result_cache", BACKGROUND_TIMEOUT));
   }
 
   private static List<Batch> listBatches(List<Delta> deltas, Function<Delta, Batch> selector) {

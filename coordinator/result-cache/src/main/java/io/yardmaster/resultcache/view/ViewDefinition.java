@@ -168,6 +168,10 @@ public final class ViewDefinition {
     return isCumulative;
   }
 
+  ViewQuery getQuery() {
+    return query;
+  }
+
   RowLayout getLayout() {
     return layout;
   }

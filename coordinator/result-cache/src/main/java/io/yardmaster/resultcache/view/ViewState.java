@@ -54,29 +54,22 @@ public final class ViewState {
    */
   public @Nullable ViewState advance(
       List<Batch> removedRows, List<Batch> addedRows, MemoryPool memory) {
-    RowLayout layout = definition.getLayout();
-    List<Batch> changes = evaluateChanges(addedRows, memory);
-    int addedBatchCount = changes.size();
-    for (Batch retracted :
-        evaluateChanges(definition.isCumulative() ? List.of() : removedRows, memory)) {
-      if (!layout.isInvertible()) {
-        return null;
-      }
-      changes.add(layout.negateRows(retracted));
-    }
-    if (changes.isEmpty()) {
+    ViewChanges changes = ViewChanges.evaluate(definition, removedRows, addedRows, memory);
+    return changes == null ? null : applyChanges(changes);
+  }
+
+  /** The second half of {@link #advance}, for changes of a view with this fingerprint. */
+  public @Nullable ViewState applyChanges(ViewChanges viewChanges) {
+    if (viewChanges.batches.isEmpty()) {
       return this;
     }
-    // A group's key is that of its first row, so it would keep a sign that no row has any more.
-    if (changes.size() > addedBatchCount && Iterables.any(changes, this::hasNegativeZeroGroup)) {
-      return null;
-    }
 
+    RowLayout layout = definition.getLayout();
+    List<Batch> changes = new ArrayList<>(viewChanges.batches);
     List<SortedRun> newRuns = new ArrayList<>(runs);
     long mergedRowCount = changes.stream().mapToLong(Batch::getRowCount).sum();
     while (!newRuns.isEmpty()
-        && !isLarge(newRuns.getLast())
-        && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount) {
+        && (viewChanges.hasCutoff || (!isLarge(newRuns.getLast()) && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount))) {
       SortedRun run = newRuns.removeLast();
       Iterables.addAll(changes, SortedRun.readAllRows(List.of(run)));
       mergedRowCount += run.getRowCount();
@@ -162,18 +155,6 @@ public final class ViewState {
         definition.truncateRows(layout.mergeRows(SortedRun.readAllRows(runs))));
   }
 
-  private boolean hasNegativeZeroGroup(Batch rows) {
-    for (int column = 0; column < definition.getLeadingKeyCount(); column++) {
-      Vector keys = rows.getColumn(column);
-      for (int row = 0; Types.isFloatingPoint(keys.getType()) && row < keys.size(); row++) {
-        if (!keys.isNull(row) && Double.compare(keys.getDouble(row), -0.0) == 0) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   private static boolean isLarge(SortedRun run) {
     return run.getRowCount() > MAX_SMALL_RUN_ROW_COUNT
         || run.estimateWorkingBytes(run.getRowCount()) > MAX_SMALL_RUN_WORKING_BYTES;
@@ -181,14 +162,5 @@ public final class ViewState {
 
   private static long countRows(List<SortedRun> runs) {
     return runs.stream().mapToLong(SortedRun::getRowCount).sum();
-  }
-
-  private List<Batch> evaluateChanges(List<Batch> changedRows, MemoryPool memory) {
-    RowLayout layout = definition.getLayout();
-    List<Batch> results =
-        DeltaEvaluator.evaluatePlan(definition.getQueryPlan(), changedRows, memory);
-    // An aggregate without keys returns a row even if no changed row passes its filter.
-    results.removeIf(batch -> batch.getColumn(layout.getKeyCount()).getLong(0) == 0);
-    return results;
   }
 }
