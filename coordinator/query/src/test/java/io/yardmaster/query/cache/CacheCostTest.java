@@ -1,5 +1,11 @@
 package io.yardmaster.query.cache;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.admission.RequestControl;
+import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.admission.Permit;
 import static io.yardmaster.query.testing.Plans.compareColumn;
 import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
@@ -125,6 +131,56 @@ class CacheCostTest {
   }
 
   @Test
+  void scansWhileTheRebuildAfterAGapLags() {
+    buildPanel();
+    runTraffic(/* queriesPerLoad= */ 1);
+    fixture.deltas.setMode(FakeDeltaSource.Mode.GAP);
+    warehouse.loadRandomRows(events, 5, random);
+    Permit buildPermits = occupyBuildQueue();
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    for (int query = 0; query < 3; query++) {
+      LogicalPlan panel = createPanelOfNextHub();
+      assertThat(fixture.runQuery(panel))
+          .isEqualTo(warehouse.computeExpectedRows(panel, warehouse.getImage()));
+    }
+
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .isEqualTo(Duration.ofSeconds(1));
+    buildPermits.close();
+    fixture.assertNothingLeaked();
+    var _ = fixture.nodes.takeScannedTabletCount();
+    assertThat(runPanelOfNextHub()).isZero();
+  }
+
+  @Test
+  void keepsAnEntryIfTheQueryThatAdvancesItTimesOut() {
+    buildPanel();
+    warehouse.loadRandomRows(events, 5, random);
+    fixture.deltas.setReadListener(
+        () -> RequestControl.findCurrent().ifPresent(control -> control.setTimeout(Duration.ZERO)));
+
+    assertThatThrownBy(() -> fixture.runQuery(createPanelOfNextHub()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
+
+    fixture.deltas.setReadListener(() -> {});
+    assertThat(runPanelOfNextHub()).isZero();
+  }
+
+  @Test
+  void readsTheDeltasOfAFastPartitionWithoutAQuery() {
+    buildPanel();
+    fixture.advanceClock(Duration.ofMillis(250));
+    warehouse.loadRandomRows(events, 5, random);
+    warehouse.setRowCountStatistics(2 * TABLET_COUNT * ROWS_PER_TABLET);
+
+    fixture.advanceClock(Duration.ofMillis(250));
+
+    fixture.deltas.setMode(FakeDeltaSource.Mode.GAP);
+    assertThat(runPanelOfNextHub()).isZero();
+  }
+
+  @Test
   void servesThePagesOfAListFromOneEntry() {
     List<PlanNode.Sort.Key> keys =
         IntStream.range(0, 4)
@@ -171,6 +227,13 @@ class CacheCostTest {
                 plan,
                 ROWS_PER_TABLET,
                 plan.getNodes(0).getScan().hasPredicate() ? scanTime : buildTime));
+  }
+
+  private Permit occupyBuildQueue() {
+    return fixture
+        .admission
+        .getQueue(ResourceGroup.CACHE_BUILDS)
+        .requestPermit("other", Settings.DEFAULTS.get(AdmissionSettings.CACHE_BUILD_CONCURRENCY));
   }
 
   private void buildPanel() {

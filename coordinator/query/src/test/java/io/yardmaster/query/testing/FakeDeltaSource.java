@@ -37,6 +37,7 @@ public final class FakeDeltaSource implements DeltaSource {
   private final Map<Long, Long> readNanosByPartitionId = new ConcurrentHashMap<>();
   private volatile Duration readTimePerVersion = Duration.ZERO;
   private volatile Mode mode = Mode.EXACT;
+private volatile Runnable readListener = () -> {};
 
   FakeDeltaSource(TestWarehouse warehouse) {
     this.warehouse = warehouse;
@@ -48,6 +49,11 @@ public final class FakeDeltaSource implements DeltaSource {
 
   public void setReadTimePerVersion(Duration time) {
     readTimePerVersion = time;
+  }
+
+  /** {@code listener} runs on the thread of each read. */
+  public void setReadListener(Runnable listener) {
+    readListener = listener;
   }
 
   public int getSubscriptionCount() {
@@ -63,8 +69,8 @@ public final class FakeDeltaSource implements DeltaSource {
   @Override
   public CompletableFuture<Optional<List<Delta>>> readDeltas(
       long partitionId, long fromVersion, long toVersion, List<Column> columns) {
-    List<Delta> deltas =
-        LongStream.rangeClosed(fromVersion + 1, toVersion)
+    readListener.run();
+List<Delta> deltas = LongStream.rangeClosed(fromVersion + 1, toVersion)
             .mapToObj(version -> createDelta(partitionId, version, columns))
             .toList();
     readNanosByPartitionId.merge(

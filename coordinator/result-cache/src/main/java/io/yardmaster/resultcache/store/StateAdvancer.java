@@ -33,30 +33,40 @@ final class StateAdvancer {
 
   /** See {@link ViewState#advance}. Also throws at either limit. */
   @Nullable ViewState advanceState(ViewState state, List<Delta> deltas) {
-    ViewChanges changes = evaluateDeltas(state.getDefinition(), deltas);
-    return changes == null ? null : applyChanges(state, changes);
+    return RequestControl.findCurrent()
+        .orElseGet(this::createControl)
+        .<@Nullable ViewState, RuntimeException>callAsCurrent(
+            () ->
+                state.advance(
+                    listBatches(deltas, Delta::removed),
+                    listBatches(deltas, Delta::added),
+                    createMemory()));
   }
 
-  /** The first half of {@link #advanceState}, which needs no state. */
+  /** The first half of {@link #advanceState}, which needs no state and is part of no request. */
   @Nullable ViewChanges evaluateDeltas(ViewDefinition view, List<Delta> deltas) {
-    return findControl()
+    return createControl()
         .<@Nullable ViewChanges, RuntimeException>callAsCurrent(
             () ->
                 ViewChanges.evaluate(
                     view,
                     listBatches(deltas, Delta::removed),
                     listBatches(deltas, Delta::added),
-                    sharedMemory.createChild("maxAdvanceBytes", maxAdvanceBytes)));
+                    createMemory()));
   }
 
+  /** The second half. */
   @Nullable ViewState applyChanges(ViewState state, ViewChanges changes) {
-    return findControl()
+    return createControl()
         .<@Nullable ViewState, RuntimeException>callAsCurrent(() -> state.applyChanges(changes));
   }
 
-  private RequestControl findControl() {
-    return RequestControl.findCurrent()
-        .orElseGet(() -> new RequestControl(admission, "result_cache", BACKGROUND_TIMEOUT));
+  private RequestControl createControl() {
+    return new RequestControl(admission, "result_cache", BACKGROUND_TIMEOUT);
+  }
+
+  private MemoryPool createMemory() {
+    return sharedMemory.createChild("maxAdvanceBytes", maxAdvanceBytes);
   }
 
   private static List<Batch> listBatches(List<Delta> deltas, Function<Delta, Batch> selector) {

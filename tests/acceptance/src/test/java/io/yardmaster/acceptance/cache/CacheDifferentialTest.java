@@ -136,9 +136,11 @@ class CacheDifferentialTest {
     workload.addTables();
     String manifestFile = cluster.getDirectory().path().resolve("manifest.jsonl").toString();
     runCommand("export", "--output", manifestFile);
+    // The key index of a table's owner holds all its rows, some, or none.
+    Iterator<String> indexSizes = Iterators.cycle("0", "200KiB", "1");
     for (Member coordinator : cluster.getCoordinators()) {
       Files.writeString(
-          coordinator.configFile(), "tablet_version_counters=true\n", StandardOpenOption.APPEND);
+          coordinator.configFile(), "tablet_version_counters=true\nkey_index_bytes=%s\n".formatted(indexSizes.next()), StandardOpenOption.APPEND);
     }
     testCluster.replaceCoordinators();
     runCommand("adopt", "fence", "--manifest", manifestFile);

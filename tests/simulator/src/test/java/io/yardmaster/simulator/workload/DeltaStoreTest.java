@@ -1,5 +1,7 @@
 package io.yardmaster.simulator.workload;
 
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -33,11 +35,14 @@ class DeltaStoreTest extends ScriptedFixture {
   private static final String PUSHES = "peer call: deltas.push";
   private static final String FETCHES = "peer call: deltas.fetch";
 
-  private final DashboardWriter writer = new DashboardWriter(scheduler);
+  private record Snapshot(Partition partition, Multiset<List<Object>> rows) {}
+
+private final DashboardWriter writer = new DashboardWriter(scheduler);
 
   @ParameterizedTest
-  @EnumSource
-  void followsEveryKindOfWriteWithoutAGap(DashboardTable.Kind kind) {
+  @MethodSource("listKindsAndIndexSizes")
+  void followsEveryKindOfWriteWithoutAGap(DashboardTable.Kind kind, long indexBytes) {
+    limitKeyIndexes(indexBytes);
     createTable(kind);
     subscribeEverywhere();
     List<Partition> pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
@@ -84,11 +89,12 @@ class DeltaStoreTest extends ScriptedFixture {
 
   @Test
   void readsBeforeImagesOnceForAllVersionsAndCoordinators() {
-    Partition start = createTable(DashboardTable.Kind.AGGREGATE);
-    subscribeEverywhere();
+    limitKeyIndexes(0);
+    Snapshot start = createLoadedTable(DashboardTable.Kind.AGGREGATE);
     loadRows(5);
 
     assertDeltasReachContents(start);
+
 
     // Each of the three nodes has every tablet.
     assertThat(scheduler.getCounters().count(FRAGMENTS)).isEqualTo(1);
@@ -136,6 +142,59 @@ class DeltaStoreTest extends ScriptedFixture {
     assertDeltasReachContents(start);
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DUPLICATE")
+  void readsNoNodeForAPartitionThatItHasFollowedFromItsStart(DashboardTable.Kind kind) {
+    Partition start = createTable(kind);
+    subscribeEverywhere();
+
+    for (int round = 0; round < 30; round++) {
+      loadRows(3);
+      assertDeltasReachContents(start);
+    }
+
+    assertThat(scheduler.getCounters()).doesNotContain(FRAGMENTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNIQUE", "AGGREGATE"})
+  void readsNoNodeOnceItHasFilledTheIndex(DashboardTable.Kind kind) {
+    Snapshot start = createLoadedTable(kind);
+    loadRows(10);
+    assertDeltasReachContents(start);
+    int fillCount = scheduler.getCounters().count(FRAGMENTS);
+
+    loadRows(20);
+
+    assertDeltasReachContents(start);
+    assertThat(scheduler.getCounters().count(FRAGMENTS)).isPositive().isEqualTo(fillCount);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DUPLICATE")
+  void usesNoOutdatedIndexWhenAnOwnerReturns(DashboardTable.Kind kind) {
+    Snapshot start = createLoadedTable(kind);
+
+    for (CoordinatorHost paused : cluster.getCoordinators()) {
+      loadRows(5);
+      assertDeltasReachContents(start);
+      List<CoordinatorHost> others =
+          cluster.getCoordinators().stream().filter(host -> !host.equals(paused)).toList();
+      paused.getProcess().pause();
+      scheduler.runFor(SETTLE_TIME);
+      for (int index = 0; index < 10; index++) {
+        awaitResult(writer.startPlainLoad(others.getFirst().getServices(), getTable()));
+      }
+      assertDeltasReachContents(start, others);
+      paused.getProcess().resume();
+      scheduler.runFor(SETTLE_TIME);
+      start = takeSnapshot();
+    }
+    loadRows(5);
+
+    assertDeltasReachContents(start);
+  }
+
   @Test
   void fetchesTheVersionsFromBeforeARestart() {
     Partition start = createTable(DashboardTable.Kind.UNIQUE);
@@ -164,8 +223,7 @@ class DeltaStoreTest extends ScriptedFixture {
 
   @Test
   void reportsAGapIfTheBeforeImagesAreUnreadable() {
-    Partition start = createTable(DashboardTable.Kind.UNIQUE);
-    subscribeEverywhere();
+    Partition start = createLoadedTable(DashboardTable.Kind.UNIQUE).partition();
     loadRows(5);
 
     voters.forEach(node -> node.getProcess().kill());
@@ -199,6 +257,31 @@ class DeltaStoreTest extends ScriptedFixture {
     scheduler.runFor(Duration.ofMinutes(1));
 
     assertThat(listReservedBytes()).containsOnly(0L);
+assertThat(cluster.getCoordinators()).map(host -> host.getServices().admission().getMemory(MemoryShare.KEY_INDEX).getUsedAmount()).containsOnly(0L);
+}
+
+private static Stream<Arguments> listKindsAndIndexSizes() {
+    return Stream.of(DashboardTable.Kind.values())
+        .flatMap(kind -> Stream.of(0, 1_000, 1 << 20).map(bytes -> Arguments.of(kind, bytes)));
+  }
+
+  private void limitKeyIndexes(long byteCount) {
+    for (CoordinatorHost host : cluster.getCoordinators()) {
+      Budget budget = host.getServices().admission().getMemory(MemoryShare.KEY_INDEX);
+      budget.reserve(budget.getFreeAmount() - byteCount);
+    }
+  }
+
+  /** Subscribes after the first rows, so that only the nodes have them. */
+  private Snapshot createLoadedTable(DashboardTable.Kind kind) {
+    createTable(kind);
+    loadRows(10);
+    subscribeEverywhere();
+    return takeSnapshot();
+  }
+
+  private Snapshot takeSnapshot() {
+    return new Snapshot(getFirstPartition(), readContents(listColumns()));
   }
 
   @CanIgnoreReturnValue
@@ -230,11 +313,19 @@ class DeltaStoreTest extends ScriptedFixture {
   }
 
   private void assertDeltasReachContents(Partition emptyPartition) {
+    assertDeltasReachContents(new Snapshot(emptyPartition, HashMultiset.create()));
+  }
+
+  private void assertDeltasReachContents(Snapshot start) {
+    assertDeltasReachContents(start, cluster.getCoordinators());
+  }
+
+  private void assertDeltasReachContents(Snapshot start, List<CoordinatorHost> coordinators) {
     Multiset<List<Object>> expectedRows = readContents(listColumns());
-    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+    for (CoordinatorHost coordinator : coordinators) {
       List<Delta> deltas =
-          readDeltas(coordinator.getServices(), emptyPartition, listColumns()).orElseThrow();
-      assertThat(applyDeltas(HashMultiset.create(), deltas)).isNotEmpty().isEqualTo(expectedRows);
+          readDeltas(coordinator.getServices(), start.partition(), listColumns()).orElseThrow();
+      assertThat(applyDeltas(start.rows(), deltas)).isNotEmpty().isEqualTo(expectedRows);
     }
   }
 
