@@ -25,7 +25,8 @@ final class MemoryTree {
   static final int REQUEST_PERCENT = 75;
 
   private static final int RESULT_CACHE_PERCENT = 25;
-  private static final int PLAN_CACHE_PERCENT = 4;
+  private static final int DELTAS_PERCENT = 4;
+private static final int PLAN_CACHE_PERCENT = 4;
   private static final String DERIVED_LIMIT = "limitBytes";
 
   private record Branch(
@@ -105,7 +106,8 @@ final class MemoryTree {
             cacheBytes - deltaBytes,
             RESULT_CACHE_PERCENT),
         new Branch(MemoryShare.CACHE_MERGES, DERIVED_LIMIT, cacheBytes / 3 * 2, 2),
-        new Branch(MemoryShare.DELTAS, DERIVED_LIMIT, deltaBytes, RESULT_CACHE_PERCENT),
+        // What the deltas borrow is for the last seconds of fast loads, and shrinks with the rest.
+        new Branch(MemoryShare.DELTAS, DERIVED_LIMIT, deltaBytes / 2 * 5, DELTAS_PERCENT),
         new Branch(MemoryShare.STATEMENT_TEXT, DERIVED_LIMIT, heapBytes / 8, 2),
         new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 4, 2),
         new Branch(MemoryShare.SESSION_STATE, DERIVED_LIMIT, heapBytes / 16, 1));

@@ -60,11 +60,14 @@ final class DeltaBuilder {
     queue = new PartitionTaskQueue(context.loop());
   }
 
-  /** Stores those missing deltas of {@code range} that can be computed. */
-  CompletableFuture<Void> buildDeltas(DeltaRange range) {
+  /** Stores those deltas that can be computed of the ones that {@code read} lacks by its turn. */
+  CompletableFuture<Void> buildDeltas(PendingRead read) {
+    if (read.isFinished()) {
+      return CompletableFuture.allOf();
+    }
     return queue.submitTask(
-        range.partitionId(),
-        () -> awaitChunks(range).thenCompose(_ -> buildMissingDeltas(range)));
+        read.getRemainingRange().partitionId(),
+        () -> awaitChunks(read).thenCompose(_ -> buildMissingDeltas(read.getRemainingRange())));
   }
 
   /** Call it every second. */
@@ -75,8 +78,9 @@ final class DeltaBuilder {
             subscriptions.hasSubscriber(partitionId) && context.findTable(partitionId) != null);
   }
 
-  private CompletableFuture<Void> awaitChunks(DeltaRange range) {
-    OptionalLong indexVersion = indexes.findVersion(range.partitionId());
+  private CompletableFuture<Void> awaitChunks(PendingRead read) {
+DeltaRange range = read.getRemainingRange();
+OptionalLong indexVersion = indexes.findVersion(range.partitionId());
     if (indexVersion.isEmpty()
         || indexVersion.getAsLong() >= range.toVersion()
         || !logs.awaitsChunks(range.withFromVersion(indexVersion.getAsLong()), MAX_CHUNK_DELAY)) {
@@ -84,7 +88,7 @@ final class DeltaBuilder {
     }
     CompletableFuture<Void> delay = new CompletableFuture<>();
     context.loop().schedule(CHUNK_POLL_INTERVAL, () -> delay.complete(null));
-    return delay.thenCompose(_ -> awaitChunks(range));
+    return delay.thenCompose(_ -> awaitChunks(read));
   }
 
   private CompletableFuture<Void> buildMissingDeltas(DeltaRange range) {
@@ -97,7 +101,7 @@ final class DeltaBuilder {
     long indexVersion = indexes.findVersion(range.partitionId()).orElse(Long.MAX_VALUE);
     List<VisibleWrite> writes = findWrites(range, indexVersion);
     ImageColumns columns = ImageColumns.of(table, chooseColumns(range, writes, hints));
-    long maxRowCount = logs.getWorkingBytes() / UpsertResolver.estimateBytesPerRow(columns);
+    long maxRowCount = logs.getWorkingBytes() / 2 / UpsertResolver.estimateBytesPerRow(columns);
     List<List<VisibleWrite>> groups =
         groupWrites(writes, maxRowCount, indexVersion).stream()
             .filter(group -> group.getFirst().change().version() <= range.toVersion())

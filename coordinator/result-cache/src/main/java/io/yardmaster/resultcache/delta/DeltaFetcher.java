@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.delta;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -29,13 +31,17 @@ final class DeltaFetcher {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   /** A reply ends with the delta that reaches this size, since forwarded loads wait behind it. */
-  private static final long FULL_REPLY_BYTES = 4 << 20;
+  private static final long FULL_REPLY_BYTES = 16 << 20;
+
+  /** The fetches of a partition that are in flight, and the last version that they ask for. */
+  private record Pipeline(long toVersion, CompletableFuture<Void> completion) {}
 
   private final DeltaContext context;
   private final Subscriptions subscriptions;
   private final PartitionLogs logs;
   private final DeltaBuilder builder;
   private final Counter fetchCounter;
+private final Map<Long, Pipeline> pipelinesByPartitionId = new HashMap<>();
 
   DeltaFetcher(
       DeltaContext context, Subscriptions subscriptions, PartitionLogs logs, DeltaBuilder builder) {
@@ -45,6 +51,30 @@ final class DeltaFetcher {
     this.builder = builder;
     fetchCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.fetches");
     context.cluster().peerServer().register(FETCH, this::answerFetch);
+  }
+
+  /**
+   * Fetches the versions of {@code range} after those in flight, and completes with all of these.
+   * An owner that works off a backlog has each request before it computes the delta, and so answers
+   * before it evicts that. Never fails.
+   */
+  CompletableFuture<Void> fetchNewDeltas(String owner, DeltaRange range) {
+    Pipeline previous =
+        pipelinesByPartitionId.getOrDefault(
+            range.partitionId(), new Pipeline(0, CompletableFuture.allOf()));
+    if (range.toVersion() <= previous.toVersion()) {
+      return previous.completion();
+    }
+    DeltaRange newRange = range.withFromVersion(Math.max(range.fromVersion(), previous.toVersion()));
+    Pipeline pipeline =
+        new Pipeline(
+            range.toVersion(),
+            CompletableFuture.allOf(previous.completion(), fetchDeltas(owner, newRange)));
+    pipelinesByPartitionId.put(range.partitionId(), pipeline);
+    return pipeline
+        .completion()
+        .thenRunAsync(
+            () -> pipelinesByPartitionId.remove(range.partitionId(), pipeline), context.loop());
   }
 
   /** Stores those missing deltas of {@code range} that the peer can supply. Never fails. */
@@ -108,19 +138,26 @@ final class DeltaFetcher {
         .awaitImage(
             image -> image.getPartition(range.partitionId()).visibleVersion() >= range.toVersion(),
             CATCH_UP_TIMEOUT)
-        .thenComposeAsync(_ -> builder.buildDeltas(range), context.loop())
-        .thenComposeAsync(_ -> encodeReply(range), context.loop());
+        .thenComposeAsync(_ -> collectDeltas(range), context.loop())
+        .thenComposeAsync(deltas -> encodeReply(range, deltas), context.loop());
   }
 
-  private CompletableFuture<FetchDeltasReply> encodeReply(DeltaRange range) {
-    List<StoredDelta> deltas = logs.findDeltas(range);
+  private CompletableFuture<List<StoredDelta>> collectDeltas(DeltaRange range) {
+    CompletableFuture<List<StoredDelta>> deltas = new CompletableFuture<>();
+    PendingRead read = logs.beginRead(range, deltas::complete);
+    var _ = builder.buildDeltas(read).whenCompleteAsync((_, _) -> read.finish(), context.loop());
+    return deltas;
+  }
+
+  private CompletableFuture<FetchDeltasReply> encodeReply(DeltaRange range, List<StoredDelta> deltas) {
     IntPredicate isNeeded =
         subscriptions
             .findNeededColumns(range.partitionId())
             .or(columnId -> ColumnRows.findColumn(range.columns(), columnId) >= 0);
-    long byteCount = deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum();
+    long byteCount = Math.min(FULL_REPLY_BYTES, deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum());
+logs.releaseMemory(byteCount);
     return context.runWithMemory(
-        Math.min(byteCount, 2 * FULL_REPLY_BYTES),
+        byteCount,
         () -> {
           FetchDeltasReply.Builder reply = FetchDeltasReply.newBuilder();
           long replyBytes = 0;

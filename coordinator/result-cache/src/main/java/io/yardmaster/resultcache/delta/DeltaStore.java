@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import java.util.function.Consumer;
 import io.yardmaster.resultcache.keyindex.KeyIndexes;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
@@ -61,7 +62,7 @@ public final class DeltaStore implements DeltaSource {
     KeyIndexes indexes = new KeyIndexes(admission.getMemory(MemoryShare.KEY_INDEX), loop, workers);
 builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
-    prefetcher = new Prefetcher(context, subscriptions, logs, this::loadDeltas);
+    prefetcher = new Prefetcher(context, subscriptions, logs, range -> loadDeltas(range, _ -> {}));
     loadQueue = new PartitionTaskQueue(loop);
     gapCounter = cluster.meterRegistry().counter("yardmaster.deltas.gaps");
 
@@ -78,7 +79,7 @@ builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
   public CompletableFuture<Optional<List<Delta>>> readDeltas(
       long partitionId, long fromVersion, long toVersion, List<Column> columns) {
     DeltaRange range = new DeltaRange(partitionId, fromVersion, toVersion, columns);
-    Optional<List<Delta>> stored = findDeltas(range);
+    Optional<List<Delta>> stored = selectColumns(logs.findDeltas(range), range);
     if (stored.isPresent()) {
       prefetcher.recordHit(partitionId);
       return CompletableFuture.completedFuture(stored);
@@ -87,21 +88,21 @@ builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
       return CompletableFuture.completedFuture(Optional.empty());
     }
 
-    return CompletableFuture.supplyAsync(
+    CompletableFuture<List<StoredDelta>> loaded = new CompletableFuture<>();
+    context
+        .loop()
+        .execute(
             () -> {
               prefetcher.recordMiss(range);
-              return loadDeltas(range);
-            },
-            context.loop())
-        .thenCompose(load -> load)
-        .thenApply(
-            _ -> {
-              Optional<List<Delta>> loaded = findDeltas(range);
-              if (loaded.isEmpty()) {
-                gapCounter.increment();
-              }
-              return loaded;
+              loadDeltas(range, loaded::complete);
             });
+    return loaded.thenApply(
+        deltas -> {
+          if (deltas.size() < range.countVersions()) {
+            gapCounter.increment();
+          }
+          return selectColumns(deltas, range);
+        });
   }
 
   @Override
@@ -117,39 +118,51 @@ builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     return logs.findTxnId(partitionId, version);
   }
 
-  private Optional<List<Delta>> findDeltas(DeltaRange range) {
-    List<StoredDelta> deltas = logs.findDeltas(range);
+  private static Optional<List<Delta>> selectColumns(List<StoredDelta> deltas, DeltaRange range) {
     return deltas.size() == range.countVersions()
         ? Optional.of(deltas.stream().map(delta -> delta.selectColumns(range.columns())).toList())
         : Optional.empty();
   }
 
-  /** Stores as many deltas of {@code range} as can be had. Never fails. */
-  private CompletableFuture<?> loadDeltas(DeltaRange range) {
-    return loadQueue
-        .submitTask(range.partitionId(), () -> trySources(range))
-        .exceptionally(
-            failure -> {
-              logger.warn("Cannot load deltas of partitionId={}", range.partitionId(), failure);
-              return null;
-            });
+  /** Stores as many deltas of {@code range} as can be had, and passes them to {@code consumer}. */
+  private void loadDeltas(DeltaRange range, Consumer<List<StoredDelta>> consumer) {
+    PendingRead read = logs.beginRead(range, consumer);
+    var _ =
+        context
+            .findRemoteOwner(range.partitionId())
+            .map(owner -> fetcher.fetchNewDeltas(owner, read.getRemainingRange()))
+            .orElse(CompletableFuture.allOf())
+            .thenComposeAsync(
+                _ -> loadQueue.submitTask(range.partitionId(), () -> trySources(read)),
+                context.loop())
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    logger.warn("Cannot load deltas of partitionId={}", range.partitionId(), failure);
+                  }
+                  read.finish();
+                },
+                context.loop());
   }
 
   /** Each source does nothing once no delta is missing. */
-  private CompletableFuture<?> trySources(DeltaRange range) {
-    CompletableFuture<?> attempts = CompletableFuture.allOf();
-    if (logs.findMissingRange(range).isEmpty()) {
+  private CompletableFuture<Void> trySources(PendingRead read) {
+    CompletableFuture<Void> attempts = CompletableFuture.allOf();
+    if (read.isFinished()) {
       return attempts;
     }
 
-    String owner = context.findRemoteOwner(range.partitionId()).orElse(null);
+    String owner = context.findRemoteOwner(read.getRemainingRange().partitionId()).orElse(null);
     if (owner != null) {
-      attempts = fetcher.fetchDeltas(owner, range);
+      attempts = fetcher.fetchDeltas(owner, read.getRemainingRange());
     }
-    attempts = attempts.thenComposeAsync(_ -> builder.buildDeltas(range), context.loop());
+    attempts =
+        attempts.thenComposeAsync(_ -> builder.buildDeltas(read), context.loop());
     for (String peer : context.cluster().listLivePeerAddresses()) {
       if (!peer.equals(owner)) {
-        attempts = attempts.thenComposeAsync(_ -> fetcher.fetchDeltas(peer, range), context.loop());
+        attempts =
+            attempts.thenComposeAsync(
+                _ -> fetcher.fetchDeltas(peer, read.getRemainingRange()), context.loop());
       }
     }
     return attempts;

@@ -68,7 +68,8 @@ final class PartitionLog {
   private final ConcurrentNavigableMap<Long, Version> versions = new ConcurrentSkipListMap<>();
   private final Map<Long, Long> versionsByTxnId = new HashMap<>();
   private final SequencedMap<Long, PendingWrite> pendingWritesByTxnId = new LinkedHashMap<>();
-  private long retainedBytes;
+  private final List<PendingRead> pendingReads = new ArrayList<>();
+private long retainedBytes;
 private long lastReadNanosPerRow = Long.MAX_VALUE;
 
   /** The versions up to this one have had their unneeded columns discarded. */
@@ -118,7 +119,9 @@ private long lastReadNanosPerRow = Long.MAX_VALUE;
           known.txnId());
     }
 
-    if (delta.readNanos() > 0) {
+    pendingReads.removeIf(PendingRead::isFinished);
+pendingReads.forEach(read -> read.offerDelta(delta));
+if (delta.readNanos() > 0) {
       lastReadNanosPerRow = delta.readNanos() / Math.max(1, delta.added().batch().getRowCount());
     }
     // Images are read again for a reader that needs other columns, which takes the write.
@@ -129,6 +132,18 @@ private long lastReadNanosPerRow = Long.MAX_VALUE;
                 delta.txnId(), context.loop().nanoTime(), null, ReceivedWrite.EMPTY, delta)
             : new Version(
                 delta.txnId(), known.arrivalNanos(), known.change(), known.write(), delta));
+  }
+
+  /** Offers {@code read} the stored deltas, and the later ones until it is finished. */
+  void addRead(PendingRead read) {
+    findDeltas(read.getRemainingRange()).forEach(read::offerDelta);
+    pendingReads.add(read);
+  }
+
+  /** Returns whether it has neither a version, a write nor a pending read. */
+  boolean isUnused() {
+    pendingReads.removeIf(PendingRead::isFinished);
+    return retainedBytes == 0 && pendingReads.isEmpty();
   }
 
   /** Keeps later readers from repeating a read of the nodes that has failed. */

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Collections2;
@@ -31,10 +32,13 @@ final class PartitionLogs {
   private static final Duration ABANDONED_WRITE_TIMEOUT = Duration.ofMinutes(1);
 
   /** A burst of large loads evicts its own deltas, rather than others that are this recent. */
-  private static final Duration PROTECTED_AGE = Duration.ofSeconds(15);
+  private static final Duration PROTECTED_AGE = Duration.ofSeconds(20);
 
   /** Of the bytes that nothing else holds. The rest lets new pushes and reads start. */
   private static final int MAX_BUDGET_PERCENT = 75;
+
+  /** Beyond this part of the limit the logs borrow from requests, and keep only recent versions. */
+  private static final int MAX_OLD_BUDGET_PERCENT = 30;
 
   private final DeltaContext context;
   private final Subscriptions subscriptions;
@@ -88,6 +92,13 @@ final class PartitionLogs {
   void discardWrite(VisibleWrite write) {
     getOrCreateLog(write.change().partitionId()).discardWrite(write.change().version());
     updateReservation();
+  }
+
+  /** Starts to collect the deltas of {@code range}. The caller must finish the read. */
+  PendingRead beginRead(DeltaRange range, Consumer<List<StoredDelta>> consumer) {
+    PendingRead read = new PendingRead(range, context.loop(), consumer);
+    getOrCreateLog(range.partitionId()).addRead(read);
+    return read;
   }
 
   /** See {@link PartitionLog#awaitsChunks}. */
@@ -149,7 +160,11 @@ final class PartitionLogs {
     readNanosByPartitionId
         .keySet()
         .removeIf(partitionId -> !subscriptions.hasLocalSubscriber(partitionId));
-    logsByPartitionId.values().removeIf(log -> log.getRetainedBytes() == 0);
+    logsByPartitionId.values().removeIf(PartitionLog::isUnused);
+    long maxIdleBytes = context.memory().getLimit() * MAX_OLD_BUDGET_PERCENT / 100;
+    while (retainedBytes > maxIdleBytes && tryEvictOldVersions()) {
+      // Each call evicts an eighth of the ages.
+    }
     updateReservation();
   }
 
@@ -187,12 +202,10 @@ final class PartitionLogs {
    * leave the busiest partition less than a second of them, once thousands of quiet ones have logs.
    */
   private void evictOldestVersions() {
-    Collection<PartitionLog> logs = logsByPartitionId.values();
-    Duration maxAge = Collections.max(Collections2.transform(logs, PartitionLog::getOldestAge));
-    if (maxAge.compareTo(PROTECTED_AGE) > 0) {
-      logs.forEach(log -> log.removeVersionsOlderThan(maxAge.dividedBy(8).multipliedBy(7)));
-      return;
-    }
+    if (tryEvictOldVersions()) {
+return;
+}
+Collection<PartitionLog> logs = logsByPartitionId.values();
     // What only a future subscriber might need goes before what the present ones do need.
     long targetBytes = retainedBytes / 8 * 7;
     for (Duration minAge : List.of(Subscriptions.RENEWAL_INTERVAL, Duration.ZERO)) {
@@ -205,5 +218,16 @@ final class PartitionLogs {
     PartitionLog largest =
         Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
     largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
+  }
+
+  /** Returns false if no version exceeds {@link #PROTECTED_AGE}. */
+  private boolean tryEvictOldVersions() {
+    Collection<PartitionLog> logs = logsByPartitionId.values();
+    Duration maxAge = Collections.max(Collections2.transform(logs, PartitionLog::getOldestAge));
+    if (maxAge.compareTo(PROTECTED_AGE) <= 0) {
+      return false;
+    }
+    logs.forEach(log -> log.removeVersionsOlderThan(maxAge.dividedBy(8).multipliedBy(7)));
+    return true;
   }
 }

@@ -81,7 +81,8 @@ final class Subscriptions {
     return () -> {
       if (closed.compareAndSet(false, true)) {
         localPartitionIds.remove(partitionId);
-        context.loop().execute(() -> removeColumns(partitionId, columnIds));
+        // An entry that is rebuilt needs them again, and the key index would have lost them.
+        context.loop().schedule(LEASE_DURATION, () -> removeColumns(partitionId, columnIds));
       }
     };
   }
