@@ -105,17 +105,19 @@ final class ReplicaContents {
       return written;
     }
 
-    int sequenceId = schema.getSequenceColumnId();
+    Column sequence =
+        Iterables.find(
+            schema.getColumnsList(), column -> column.getColumnId() == schema.getSequenceColumnId());
     if (partial) {
-      keepValue(sequenceId, current, written);
+      keepValue(sequence.getColumnId(), current, written);
     }
-    return Values.compare(current.values().get(sequenceId), written.values().get(sequenceId)) > 0
+    return Values.compare(current.getValue(sequence), written.getValue(sequence)) > 0
         ? current
         : written;
   }
 
   private static void keepValue(int columnId, Row current, Row written) {
-    if (!written.values().containsKey(columnId)) {
+    if (!written.values().containsKey(columnId) && current.values().containsKey(columnId)) {
       written.values().put(columnId, current.values().get(columnId));
     }
   }
