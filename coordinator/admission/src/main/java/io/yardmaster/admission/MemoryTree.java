@@ -26,7 +26,7 @@ final class MemoryTree {
 
   private static final int RESULT_CACHE_PERCENT = 25;
   private static final int DELTAS_PERCENT = 4;
-private static final int PLAN_CACHE_PERCENT = 4;
+  private static final int PLAN_CACHE_PERCENT = 4;
   private static final String DERIVED_LIMIT = "limitBytes";
 
   private record Branch(
@@ -74,7 +74,10 @@ private static final int PLAN_CACHE_PERCENT = 4;
     budgets.put(
         MemoryShare.KEY_INDEX,
         new Budget(
-            "key_index", KEY_INDEX_BYTES.name(), indexBytes > 0 ? indexBytes : heapBytes / 4, registry));
+            "key_index",
+            KEY_INDEX_BYTES.name(),
+            indexBytes > 0 ? indexBytes : heapBytes / 4,
+            registry));
     return budgets;
   }
 

@@ -113,7 +113,10 @@ class MemoryTreeTest {
   /** Leaves out the shares that are parts of others, or outside the heap. */
   private static List<Budget> listBranches(Admission admission) {
     return EnumSet.complementOf(
-            EnumSet.of(MemoryShare.UNREAD_RESULTS, MemoryShare.RETAINED_PARSE_TREES, MemoryShare.KEY_INDEX))
+            EnumSet.of(
+                MemoryShare.UNREAD_RESULTS,
+                MemoryShare.RETAINED_PARSE_TREES,
+                MemoryShare.KEY_INDEX))
         .stream()
         .map(admission::getMemory)
         .toList();

@@ -1,6 +1,5 @@
 package io.yardmaster.query.dispatch;
 
-import java.util.function.Function;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
@@ -14,10 +13,9 @@ import io.yardmaster.resultcache.store.ScanStatistics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Function;
 
 /** Reads before images with the replica choice, retries and hedging of queries. */
 public record DispatchingTabletScanner(
@@ -27,7 +25,8 @@ public record DispatchingTabletScanner(
       Partition partition,
       IntList buckets,
       TabletScanner.PlanFactory planFactory,
-      Function<List<ColumnBatch>, CompletableFuture<?>> consumer, Duration timeout) {
+      Function<List<ColumnBatch>, CompletableFuture<?>> consumer,
+      Duration timeout) {
     MetadataImage image = metadata.getImage();
     // Replicas may have moved since that version.
     Partition placed =
@@ -47,8 +46,7 @@ public record DispatchingTabletScanner(
             new ReplicaFailures());
 
     StageOutput output = dispatcher.startStage(stage, context);
-    return consumeOutput(output, consumer)
-        .whenComplete((_, _) -> output.close());
+    return consumeOutput(output, consumer).whenComplete((_, _) -> output.close());
   }
 
   private static Plan createPlan(NodeScan scan, TabletScanner.PlanFactory planFactory) {

@@ -1,11 +1,5 @@
 package io.yardmaster.query.cache;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.admission.RequestControl;
-import io.yardmaster.admission.AdmissionSettings;
-import io.yardmaster.admission.ResourceGroup;
-import io.yardmaster.admission.Permit;
 import static io.yardmaster.query.testing.Plans.compareColumn;
 import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
@@ -13,8 +7,14 @@ import static io.yardmaster.query.testing.TestWarehouse.DAY;
 import static io.yardmaster.query.testing.TestWarehouse.HUB;
 import static io.yardmaster.query.testing.TestWarehouse.WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.admission.Permit;
+import io.yardmaster.admission.RequestControl;
+import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;

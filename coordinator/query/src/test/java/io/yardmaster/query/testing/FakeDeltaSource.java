@@ -37,7 +37,7 @@ public final class FakeDeltaSource implements DeltaSource {
   private final Map<Long, Long> readNanosByPartitionId = new ConcurrentHashMap<>();
   private volatile Duration readTimePerVersion = Duration.ZERO;
   private volatile Mode mode = Mode.EXACT;
-private volatile Runnable readListener = () -> {};
+  private volatile Runnable readListener = () -> {};
 
   FakeDeltaSource(TestWarehouse warehouse) {
     this.warehouse = warehouse;
@@ -70,7 +70,8 @@ private volatile Runnable readListener = () -> {};
   public CompletableFuture<Optional<List<Delta>>> readDeltas(
       long partitionId, long fromVersion, long toVersion, List<Column> columns) {
     readListener.run();
-List<Delta> deltas = LongStream.rangeClosed(fromVersion + 1, toVersion)
+    List<Delta> deltas =
+        LongStream.rangeClosed(fromVersion + 1, toVersion)
             .mapToObj(version -> createDelta(partitionId, version, columns))
             .toList();
     readNanosByPartitionId.merge(

@@ -79,8 +79,8 @@ final class DeltaBuilder {
   }
 
   private CompletableFuture<Void> awaitChunks(PendingRead read) {
-DeltaRange range = read.getRemainingRange();
-OptionalLong indexVersion = indexes.findVersion(range.partitionId());
+    DeltaRange range = read.getRemainingRange();
+    OptionalLong indexVersion = indexes.findVersion(range.partitionId());
     if (indexVersion.isEmpty()
         || indexVersion.getAsLong() >= range.toVersion()
         || !logs.awaitsChunks(range.withFromVersion(indexVersion.getAsLong()), MAX_CHUNK_DELAY)) {
@@ -108,7 +108,8 @@ OptionalLong indexVersion = indexes.findVersion(range.partitionId());
             .toList();
     if (groups.size() <= MAX_READ_COUNT) {
       for (List<VisibleWrite> group : groups) {
-        Supplier<CompletableFuture<List<StoredDelta>>> step = planGroup(table, columns, group, hints);
+        Supplier<CompletableFuture<List<StoredDelta>>> step =
+            planGroup(table, columns, group, hints);
         result = result.thenComposeAsync(_ -> storeDeltas(group, step.get()), context.loop());
       }
     }
@@ -241,7 +242,9 @@ OptionalLong indexVersion = indexes.findVersion(range.partitionId());
             .thenCompose(removal -> removal.thenApply(_ -> List.of(delta))));
   }
 
-  /** Returns null if another coordinator owns the partition, or the index is past {@code before}. */
+  /**
+   * Returns null if another coordinator owns the partition, or the index is past {@code before}.
+   */
   private @Nullable IndexSession openIndex(Table table, ImageColumns columns, Partition before) {
     if (context.findRemoteOwner(before.id()).isPresent()) {
       indexes.dropIndex(before.id());

@@ -1,7 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -12,7 +10,9 @@ import io.yardmaster.resultcache.proto.FetchDeltasRequest;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -41,7 +41,7 @@ final class DeltaFetcher {
   private final PartitionLogs logs;
   private final DeltaBuilder builder;
   private final Counter fetchCounter;
-private final Map<Long, Pipeline> pipelinesByPartitionId = new HashMap<>();
+  private final Map<Long, Pipeline> pipelinesByPartitionId = new HashMap<>();
 
   DeltaFetcher(
       DeltaContext context, Subscriptions subscriptions, PartitionLogs logs, DeltaBuilder builder) {
@@ -65,7 +65,8 @@ private final Map<Long, Pipeline> pipelinesByPartitionId = new HashMap<>();
     if (range.toVersion() <= previous.toVersion()) {
       return previous.completion();
     }
-    DeltaRange newRange = range.withFromVersion(Math.max(range.fromVersion(), previous.toVersion()));
+    DeltaRange newRange =
+        range.withFromVersion(Math.max(range.fromVersion(), previous.toVersion()));
     Pipeline pipeline =
         new Pipeline(
             range.toVersion(),
@@ -149,13 +150,15 @@ private final Map<Long, Pipeline> pipelinesByPartitionId = new HashMap<>();
     return deltas;
   }
 
-  private CompletableFuture<FetchDeltasReply> encodeReply(DeltaRange range, List<StoredDelta> deltas) {
+  private CompletableFuture<FetchDeltasReply> encodeReply(
+      DeltaRange range, List<StoredDelta> deltas) {
     IntPredicate isNeeded =
         subscriptions
             .findNeededColumns(range.partitionId())
             .or(columnId -> ColumnRows.findColumn(range.columns(), columnId) >= 0);
-    long byteCount = Math.min(FULL_REPLY_BYTES, deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum());
-logs.releaseMemory(byteCount);
+    long byteCount =
+        Math.min(FULL_REPLY_BYTES, deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum());
+    logs.releaseMemory(byteCount);
     return context.runWithMemory(
         byteCount,
         () -> {
@@ -168,9 +171,9 @@ logs.releaseMemory(byteCount);
               break;
             }
             reply.addDeltas(encoded);
-if (replyBytes >= FULL_REPLY_BYTES) {
-break;
-}
+            if (replyBytes >= FULL_REPLY_BYTES) {
+              break;
+            }
           }
           return CompletableFuture.completedFuture(reply.build());
         });

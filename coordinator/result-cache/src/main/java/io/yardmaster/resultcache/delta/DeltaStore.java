@@ -1,7 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import java.util.function.Consumer;
-import io.yardmaster.resultcache.keyindex.KeyIndexes;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.admission.Admission;
@@ -12,11 +10,13 @@ import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.keyindex.KeyIndexes;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>The writer of a transaction pushes the subscribed columns of its rows while the nodes stage
  * them, and replay tells each coordinator which version they became. For a DUPLICATE table that is
  * the delta. Upserts and delete predicates also need the stored rows that they remove, which the
- * table's owner finds once for all coordinators, in its key index or on the nodes. A delta that the owner lacks is
- * computed here or fetched from any other peer. Everything may be lost at any time, and is then a
- * gap (S13).
+ * table's owner finds once for all coordinators, in its key index or on the nodes. A delta that the
+ * owner lacks is computed here or fetched from any other peer. Everything may be lost at any time,
+ * and is then a gap (S13).
  */
 public final class DeltaStore implements DeltaSource {
   private static final Logger logger = LoggerFactory.getLogger(DeltaStore.class);
@@ -60,7 +60,7 @@ public final class DeltaStore implements DeltaSource {
     logs = new PartitionLogs(context, subscriptions);
     pusher = new ChunkPusher(context, subscriptions, logs);
     KeyIndexes indexes = new KeyIndexes(admission.getMemory(MemoryShare.KEY_INDEX), loop, workers);
-builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
+    builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
     prefetcher = new Prefetcher(context, subscriptions, logs, range -> loadDeltas(range, _ -> {}));
     loadQueue = new PartitionTaskQueue(loop);
@@ -138,7 +138,8 @@ builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
-                    logger.warn("Cannot load deltas of partitionId={}", range.partitionId(), failure);
+                    logger.warn(
+                        "Cannot load deltas of partitionId={}", range.partitionId(), failure);
                   }
                   read.finish();
                 },
@@ -156,8 +157,7 @@ builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     if (owner != null) {
       attempts = fetcher.fetchDeltas(owner, read.getRemainingRange());
     }
-    attempts =
-        attempts.thenComposeAsync(_ -> builder.buildDeltas(read), context.loop());
+    attempts = attempts.thenComposeAsync(_ -> builder.buildDeltas(read), context.loop());
     for (String peer : context.cluster().listLivePeerAddresses()) {
       if (!peer.equals(owner)) {
         attempts =

@@ -83,7 +83,6 @@ final class IndexSession {
     this.before = before;
   }
 
-  
   boolean hasAllDeletedRows() {
     return index.hasAllDeletedRows();
   }
@@ -93,7 +92,9 @@ final class IndexSession {
     return nodeNanos.get();
   }
 
-  /** Adds the before images that the index has or is worth filling with, and returns the other keys. */
+  /**
+   * Adds the before images that the index has or is worth filling with, and returns the other keys.
+   */
   CompletableFuture<int[]> addBeforeImages(KeyImages images) {
     Batch keys = images.getKeys();
     groupKeys(keys);
@@ -196,7 +197,9 @@ final class IndexSession {
     return batch.selectRows(rows, rows.length);
   }
 
-  /** Only a partition that fits is filled: otherwise the recent keys of all tablets serve better. */
+  /**
+   * Only a partition that fits is filled: otherwise the recent keys of all tablets serve better.
+   */
   private IntList selectFills(IntList buckets, IntFunction<KeyIndex.Lookup> lookups) {
     long rowsPerTablet = Math.max(1, before.rowCount() / keyIdsByBucket.length);
     IntList dueBuckets = new IntArrayList();
@@ -244,7 +247,8 @@ final class IndexSession {
             })
         .exceptionally(
             failure -> {
-              logger.debug("Cannot index bucket={} of partitionId={}", bucket, before.id(), failure);
+              logger.debug(
+                  "Cannot index bucket={} of partitionId={}", bucket, before.id(), failure);
               return null;
             });
   }

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -8,7 +7,6 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
@@ -87,7 +85,8 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
     keyCount = keys.getRowCount();
     rowsPerTablet = rowCount / bucketCount;
     // Users choose distribution columns with many distinct values.
-    prefixLength = Math.max(minPrefixLength, Collections.max(KeyBuckets.listDistributionIndexes(table)) + 1);
+    prefixLength =
+        Math.max(minPrefixLength, Collections.max(KeyBuckets.listDistributionIndexes(table)) + 1);
 
     int[][] rowsByBucket = KeyBuckets.groupKeys(table, keys, bucketCount);
     for (int bucket = 0; bucket < bucketCount; bucket++) {

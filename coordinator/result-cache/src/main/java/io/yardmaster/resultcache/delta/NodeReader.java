@@ -1,11 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.protocol.DataType;
-import java.util.function.Consumer;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -13,16 +7,20 @@ import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reads the stored rows that writes replace or delete. Thread-safe. */
@@ -46,16 +44,16 @@ final class NodeReader {
   private final TabletScanner scanner;
   private final Counter keyCounter;
   private final Counter indexedKeyCounter;
-private final Counter filledRowCounter;
-private final Timer readTimer;
+  private final Counter filledRowCounter;
+  private final Timer readTimer;
 
   NodeReader(DeltaContext context, TabletScanner scanner) {
     this.context = context;
     this.scanner = scanner;
     keyCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.read.keys");
     indexedKeyCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.indexed.keys");
-filledRowCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.filled.rows");
-readTimer = context.cluster().meterRegistry().timer("yardmaster.deltas.read.duration");
+    filledRowCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.filled.rows");
+    readTimer = context.cluster().meterRegistry().timer("yardmaster.deltas.read.duration");
   }
 
   /** The removed rows are the predicate's matches at the previous version. */

@@ -69,8 +69,8 @@ final class PartitionLog {
   private final Map<Long, Long> versionsByTxnId = new HashMap<>();
   private final SequencedMap<Long, PendingWrite> pendingWritesByTxnId = new LinkedHashMap<>();
   private final List<PendingRead> pendingReads = new ArrayList<>();
-private long retainedBytes;
-private long lastReadNanosPerRow = Long.MAX_VALUE;
+  private long retainedBytes;
+  private long lastReadNanosPerRow = Long.MAX_VALUE;
 
   /** The versions up to this one have had their unneeded columns discarded. */
   private long narrowedVersion;
@@ -120,8 +120,8 @@ private long lastReadNanosPerRow = Long.MAX_VALUE;
     }
 
     pendingReads.removeIf(PendingRead::isFinished);
-pendingReads.forEach(read -> read.offerDelta(delta));
-if (delta.readNanos() > 0) {
+    pendingReads.forEach(read -> read.offerDelta(delta));
+    if (delta.readNanos() > 0) {
       lastReadNanosPerRow = delta.readNanos() / Math.max(1, delta.added().batch().getRowCount());
     }
     // Images are read again for a reader that needs other columns, which takes the write.

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Collections2;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The logs of all partitions, within the memory budget. Confined to the event loop, except where
@@ -203,9 +203,9 @@ final class PartitionLogs {
    */
   private void evictOldestVersions() {
     if (tryEvictOldVersions()) {
-return;
-}
-Collection<PartitionLog> logs = logsByPartitionId.values();
+      return;
+    }
+    Collection<PartitionLog> logs = logsByPartitionId.values();
     // What only a future subscriber might need goes before what the present ones do need.
     long targetBytes = retainedBytes / 8 * 7;
     for (Duration minAge : List.of(Subscriptions.RENEWAL_INTERVAL, Duration.ZERO)) {

@@ -1,12 +1,11 @@
 package io.yardmaster.resultcache.delta;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import io.yardmaster.common.EventLoop;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the deltas of a range as they are stored, whichever task has computed or fetched them.
@@ -16,9 +15,9 @@ final class PendingRead {
   private final DeltaRange range;
   private final EventLoop loop;
   private final NavigableMap<Long, StoredDelta> deltasByVersion = new TreeMap<>();
-  
-/** Null once it is finished, so that a queued task that still has this object retains no rows. */
-private @Nullable Consumer<List<StoredDelta>> consumer;
+
+  /** Null once it is finished, so that a queued task that still has this object retains no rows. */
+  private @Nullable Consumer<List<StoredDelta>> consumer;
 
   /** {@code consumer} gets the collected deltas once, in order and on the event loop. */
   PendingRead(DeltaRange range, EventLoop loop, Consumer<List<StoredDelta>> consumer) {
@@ -41,7 +40,8 @@ private @Nullable Consumer<List<StoredDelta>> consumer;
   }
 
   void offerDelta(StoredDelta delta) {
-    if (!isFinished() && delta.version() > range.fromVersion()
+    if (!isFinished()
+        && delta.version() > range.fromVersion()
         && delta.version() <= range.toVersion()
         && delta.hasColumns(range.columns())) {
       deltasByVersion.put(delta.version(), delta);
@@ -54,8 +54,8 @@ private @Nullable Consumer<List<StoredDelta>> consumer;
   /** Ends the read with the deltas that it has. Calling it again has no effect. */
   void finish() {
     Consumer<List<StoredDelta>> target = consumer;
-if (target != null) {
-consumer = null;
+    if (target != null) {
+      consumer = null;
       List<StoredDelta> deltas = List.copyOf(deltasByVersion.values());
       deltasByVersion.clear();
       // The caller may be in the middle of changing a log.

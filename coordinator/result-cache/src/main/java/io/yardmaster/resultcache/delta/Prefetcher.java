@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import java.util.function.IntPredicate;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
 import java.time.Duration;
@@ -9,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.IntPredicate;
 
 /**
  * Decides when to read images before a query asks for them. A lazy read covers many versions with
@@ -49,14 +48,18 @@ final class Prefetcher {
   }
 
   private final DeltaContext context;
-private final Subscriptions subscriptions;
-private final PartitionLogs logs;
+  private final Subscriptions subscriptions;
+  private final PartitionLogs logs;
   private final Consumer<DeltaRange> loader;
   private final Map<Long, Reader> readersByPartitionId = new ConcurrentHashMap<>();
 
-  Prefetcher(DeltaContext context, Subscriptions subscriptions, PartitionLogs logs, Consumer<DeltaRange> loader) {
-this.subscriptions = subscriptions;
-this.logs = logs;
+  Prefetcher(
+      DeltaContext context,
+      Subscriptions subscriptions,
+      PartitionLogs logs,
+      Consumer<DeltaRange> loader) {
+    this.subscriptions = subscriptions;
+    this.logs = logs;
     this.context = context;
     this.loader = loader;
   }
@@ -117,14 +120,16 @@ this.logs = logs;
       reader.prefetchedCostRows = 0;
     }
     // One pass over the partition reads any number of keys, so further seeks are better left to it.
-    boolean isCheap = reader.prefetchedCostRows + seekCostRows < last.after().rowCount()
- || logs.getLastReadNanosPerRow(last.partitionId()) <= MAX_INDEXED_NANOS_PER_ROW;
+    boolean isCheap =
+        reader.prefetchedCostRows + seekCostRows < last.after().rowCount()
+            || logs.getLastReadNanosPerRow(last.partitionId()) <= MAX_INDEXED_NANOS_PER_ROW;
     if ((changes.size() >= MAX_UNREAD_VERSIONS && (isCheap || !isLarge))
         || (isLarge && ((seekCostRows >= MIN_COST_ROWS && isCheap) || isOverdue))) {
       reader.lastPrefetchNanos = context.loop().nanoTime();
       reader.prefetchedCostRows += seekCostRows;
-IntPredicate isNeeded = subscriptions.findNeededColumns(last.partitionId());
-reader.columns = reader.columns.stream().filter(column -> isNeeded.test(column.getColumnId())).toList();
+      IntPredicate isNeeded = subscriptions.findNeededColumns(last.partitionId());
+      reader.columns =
+          reader.columns.stream().filter(column -> isNeeded.test(column.getColumnId())).toList();
       loader.accept(
           new DeltaRange(
               last.partitionId(),

@@ -1,7 +1,7 @@
 package io.yardmaster.resultcache.delta;
 
-import java.time.Duration;
 import io.yardmaster.protocol.Column;
+import java.time.Duration;
 import java.util.List;
 
 /** What the earlier reads of one partition tell the next. Only the event loop sets columns. */

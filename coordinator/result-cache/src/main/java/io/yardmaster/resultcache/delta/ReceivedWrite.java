@@ -1,10 +1,10 @@
 package io.yardmaster.resultcache.delta;
 
-import io.yardmaster.engine.vector.Batch;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
 import java.util.ArrayList;

@@ -136,8 +136,6 @@ final class RowFolder {
         && (written.isNull(row) || written.compareValues(row, stored, image) < 0);
   }
 
-  
-
   /** A stored image may be one that an earlier row of {@code written} has made. */
   private void foldColumn(int index, Vector written, int[] storedImages) {
     VectorBuilder values = images.getColumn(index);

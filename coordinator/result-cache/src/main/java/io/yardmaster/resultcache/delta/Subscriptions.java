@@ -1,8 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import io.yardmaster.metadata.proto.TableDefinition;
-import io.yardmaster.metadata.proto.ColumnDefinition;
-import java.util.Optional;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -10,6 +7,8 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

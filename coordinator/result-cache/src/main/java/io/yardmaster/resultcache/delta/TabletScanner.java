@@ -1,15 +1,15 @@
 package io.yardmaster.resultcache.delta;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import java.util.function.Function;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** Runs a plan on one replica of each of some tablets. Thread-safe, and never blocks. */
@@ -36,7 +36,8 @@ public interface TabletScanner {
    * Reads the ascending {@code buckets} at the visible version of {@code partition}, which may be
    * from an old image.
    *
-   * @param consumer gets the next batches once its last future has completed; a failure ends the scan
+   * @param consumer gets the next batches once its last future has completed; a failure ends the
+   *     scan
    */
   CompletableFuture<Cost> streamTablets(
       Partition partition,

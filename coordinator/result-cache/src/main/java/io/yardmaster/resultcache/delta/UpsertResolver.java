@@ -152,7 +152,8 @@ final class UpsertResolver {
   private List<StoredDelta> divideCost(List<StoredDelta> deltas, long elapsedNanos) {
     long totalNanos =
         nodeNanos
-            + hints.amortizeFills(index == null ? 0 : index.getNodeNanos(), context.loop().nanoTime())
+            + hints.amortizeFills(
+                index == null ? 0 : index.getNodeNanos(), context.loop().nanoTime())
             + Math.min(elapsedNanos, MAX_NANOS_PER_ROW * rowCount);
     return deltas.stream().map(delta -> delta.withReadNanos(totalNanos / deltas.size())).toList();
   }

@@ -1,16 +1,16 @@
 package io.yardmaster.resultcache.keyindex;
 
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
-import java.util.function.LongConsumer;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.Budget;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -98,7 +98,7 @@ public final class KeyIndex {
   }
 
   /** {@code sizeCheck} gets the encoded size of the found rows, and may throw. */
-public Lookup findRows(int bucket, Batch keys, LongConsumer sizeCheck) {
+  public Lookup findRows(int bucket, Batch keys, LongConsumer sizeCheck) {
     Tablet tablet = tablets[bucket];
     EncodedRows values = tablet.table.findValues(keyCodec.encodeRows(keys), sizeCheck);
     int[] foundKeys =
@@ -113,7 +113,9 @@ public Lookup findRows(int bucket, Batch keys, LongConsumer sizeCheck) {
             .toArray());
   }
 
-  /** Stores written rows. If the memory is refused, it evicts other rows of the tablet, or these. */
+  /**
+   * Stores written rows. If the memory is refused, it evicts other rows of the tablet, or these.
+   */
   public void putRows(int bucket, Batch keys, Batch values) {
     putRows(tablets[bucket], keys, values, /* isWritten= */ true);
   }

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.keyindex;
 
-import java.util.function.LongConsumer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -9,6 +8,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.yardmaster.admission.Budget;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongConsumer;
 
 /**
  * A map from encoded keys to encoded values, outside the heap and within a budget. Used by one
@@ -78,10 +78,11 @@ public final class OffHeapHashTable implements AutoCloseable {
       offsets[row + 1] = Math.addExact(offsets[row], length);
     }
     sizeCheck.accept(offsets[hashes.length]);
-byte[] bytes = new byte[offsets[hashes.length]];
+    byte[] bytes = new byte[offsets[hashes.length]];
     for (int row = 0; row < hashes.length; row++) {
       int length = offsets[row + 1] - offsets[row];
-      MemorySegment.copy(entries.segment, JAVA_BYTE, valueOffsets[row], bytes, offsets[row], length);
+      MemorySegment.copy(
+          entries.segment, JAVA_BYTE, valueOffsets[row], bytes, offsets[row], length);
     }
     return new EncodedRows(bytes, offsets);
   }
@@ -233,7 +234,9 @@ byte[] bytes = new byte[offsets[hashes.length]];
     }
     long slotCount = Long.highestOneBit(2 * minSlotCount - 1);
     NativeBuffer grown =
-        slotCount > MAX_SLOT_COUNT ? null : NativeBuffer.tryAllocate(budget, slotCount * Long.BYTES);
+        slotCount > MAX_SLOT_COUNT
+            ? null
+            : NativeBuffer.tryAllocate(budget, slotCount * Long.BYTES);
     if (grown == null) {
       return false;
     }

@@ -21,7 +21,7 @@ final class BacklogWatcher {
   private static final int CHECKS_PER_CLEANUP = 16;
 
   /** At 256 bytes a row, the unread deltas of a partition take a 32nd of their budget. */
-private static final long BUDGET_BYTES_PER_UNREAD_ROW = 32 * 256;
+  private static final long BUDGET_BYTES_PER_UNREAD_ROW = 32 * 256;
 
   private static final class Readers {
     final Set<CacheEntry> entries = new LinkedHashSet<>();

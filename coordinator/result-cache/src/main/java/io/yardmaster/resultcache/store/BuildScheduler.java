@@ -41,7 +41,7 @@ final class BuildScheduler {
   private final BuildPolicy policy;
   private final EntryCopier copier;
   private final BuildQueue queue;
-private final BacklogWatcher watcher;
+  private final BacklogWatcher watcher;
   private final Executor buildExecutor;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
   private final Supplier<MetadataImage> newestImage;
@@ -63,7 +63,7 @@ private final BacklogWatcher watcher;
         new BuildQueue(
             environment.admission().getQueue(ResourceGroup.CACHE_BUILDS), services.executor());
     this.watcher = new BacklogWatcher(environment, services);
-this.buildExecutor = environment.buildExecutor();
+    this.buildExecutor = environment.buildExecutor();
     this.scannerFactory = environment.scannerFactory();
   }
 
@@ -130,8 +130,11 @@ this.buildExecutor = environment.buildExecutor();
   void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
     long startNanos = services.clock().nanoTime();
     for (CacheEntry.Claim claim : claims) {
-watcher.watchEntry(claim);
-var _ = claim.getState().thenRun(
+      watcher.watchEntry(claim);
+      var _ =
+          claim
+              .getState()
+              .thenRun(
                   () ->
                       services
                           .metrics()

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.view.ViewDefinition;
@@ -24,8 +23,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The states of one view over one partition at its recent versions. Thread-safe.
@@ -38,8 +35,6 @@ import org.slf4j.LoggerFactory;
 final class CacheEntry {
   /** The map's node, the statistics, the futures and the objects of a small state. */
   static final int OVERHEAD_BYTES = 1_024;
-
-  
 
   /** A superseded state serves the queries that pinned their image before the next one. */
   private static final Duration SUPERSEDED_RETENTION = Duration.ofSeconds(3);
@@ -74,7 +69,7 @@ final class CacheEntry {
   private final EntryServices services;
   private final EntryStatistics statistics;
   private final CostAccount account = new CostAccount();
-private final EntryAdvancer advancer;
+  private final EntryAdvancer advancer;
 
   // Guarded by this.
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
@@ -85,8 +80,8 @@ private final EntryAdvancer advancer;
   private IntList buckets = IntList.of();
   private long reservedBytes;
   private long claimNanos;
-private long builtNanos;
-private boolean wasBuilt;
+  private long builtNanos;
+  private boolean wasBuilt;
   private boolean hasAdvanced;
   private boolean isClosed;
   private volatile double buildPriority;
@@ -97,7 +92,7 @@ private boolean wasBuilt;
     this.services = services;
     this.statistics = new EntryStatistics(services.clock().nanoTime());
     this.memory = new Reservation(services.memory());
-this.advancer = new EntryAdvancer(key, services, account, statistics);
+    this.advancer = new EntryAdvancer(key, services, account, statistics);
   }
 
   /** The right to compute the state from which an entry advances. */
@@ -178,7 +173,9 @@ this.advancer = new EntryAdvancer(key, services, account, statistics);
         : CompletableFuture.allOf();
   }
 
-  /** Returns for how long the rebuild, or the oldest unfinished advance since it, has been running. */
+  /**
+   * Returns for how long the rebuild, or the oldest unfinished advance since it, has been running.
+   */
   synchronized long getLagNanos() {
     long nowNanos = services.clock().nanoTime();
     if (isBuilding()) {
@@ -225,8 +222,7 @@ this.advancer = new EntryAdvancer(key, services, account, statistics);
       maintainedView = view;
       subscription = services.deltas().subscribe(key.partitionId(), view.getInputColumns());
     }
-    Claim claim =
-        new Claim(definition, tablets, replacement != null);
+    Claim claim = new Claim(definition, tablets, replacement != null);
     versions.put(tablets.getVersion(), claim.version);
     return claim;
   }
@@ -238,7 +234,7 @@ this.advancer = new EntryAdvancer(key, services, account, statistics);
   CompletableFuture<Optional<EntryState>> getState(long version, long maxCost) {
     Map.Entry<Long, Version> base;
     ViewDefinition view;
-Version next;
+    Version next;
     synchronized (this) {
       base = versions.floorEntry(version);
       if (base != null && base.getKey() == version) {
@@ -327,7 +323,7 @@ Version next;
     if (subscription != null) {
       subscription.close();
       subscription = null;
-maintainedView = null;
+      maintainedView = null;
     }
   }
 
@@ -360,7 +356,9 @@ maintainedView = null;
       long fromVersion, long toVersion, ViewDefinition view, long maxCost) {
     return (toVersion - fromVersion) * COST_PER_DELTA > maxCost
         ? completedFuture(Optional.empty())
-        : services.deltas().readDeltas(key.partitionId(), fromVersion, toVersion, view.getInputColumns());
+        : services
+            .deltas()
+            .readDeltas(key.partitionId(), fromVersion, toVersion, view.getInputColumns());
   }
 
   /** Returns the state before {@code deltas}. It is not stored, so a failure drops nothing. */
@@ -393,7 +391,7 @@ maintainedView = null;
       version.storedNanos = services.clock().nanoTime();
       if (reservedBytes == 0) {
         builtNanos = version.storedNanos;
-wasBuilt = true;
+        wasBuilt = true;
       }
       if (version.retainedState != null) {
         // Older states would retain the large runs that this rewrite has replaced.

@@ -268,7 +268,8 @@ public final class CacheReader implements AutoCloseable {
   private CompletableFuture<Optional<EntryState>> limitLag(
       CompletableFuture<Optional<EntryState>> state, CacheEntry entry, long maxLagNanos) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
-    var _ = entry.awaitFirstBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
+    var _ =
+        entry.awaitFirstBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
     return copy;
   }
 

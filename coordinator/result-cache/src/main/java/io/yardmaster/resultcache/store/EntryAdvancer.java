@@ -44,7 +44,9 @@ record EntryAdvancer(
     }
     Optional<EntryState> state = base.getNow(Optional.empty());
     List<Delta> changedRows = deltas.getNow(Optional.empty()).orElse(null);
-    if (state.isPresent() && changedRows != null && countRows(changedRows) <= MAX_INLINE_ROW_COUNT) {
+    if (state.isPresent()
+        && changedRows != null
+        && countRows(changedRows) <= MAX_INLINE_ROW_COUNT) {
       try {
         ViewState previous = state.get().getViewState();
         return completedFuture(
@@ -59,14 +61,14 @@ record EntryAdvancer(
         }
       }
     }
-    
+
     ViewDefinition current = state.map(known -> known.getViewState().getDefinition()).orElse(view);
     return advanceInBackground(current, base, deltas);
   }
 
   /**
-   * Like {@link #advanceState}, but never on the calling thread. The deltas are evaluated as they arrive. Were they kept until a build of many seconds has ended,
-   * they would fill the heap.
+   * Like {@link #advanceState}, but never on the calling thread. The deltas are evaluated as they
+   * arrive. Were they kept until a build of many seconds has ended, they would fill the heap.
    */
   CompletableFuture<Optional<EntryState>> advanceInBackground(
       ViewDefinition view,

@@ -1,12 +1,12 @@
 package io.yardmaster.resultcache.store;
 
-import io.yardmaster.resultcache.view.ViewDefinition;
-import io.yardmaster.resultcache.view.ViewChanges;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.resultcache.delta.Delta;
+import io.yardmaster.resultcache.view.ViewChanges;
+import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewState;
 import java.time.Duration;
 import java.util.List;

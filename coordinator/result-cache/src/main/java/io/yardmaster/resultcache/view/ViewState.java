@@ -5,9 +5,7 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.MemoryPool;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +67,9 @@ public final class ViewState {
     List<SortedRun> newRuns = new ArrayList<>(runs);
     long mergedRowCount = changes.stream().mapToLong(Batch::getRowCount).sum();
     while (!newRuns.isEmpty()
-        && (viewChanges.hasCutoff || (!isLarge(newRuns.getLast()) && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount))) {
+        && (viewChanges.hasCutoff
+            || (!isLarge(newRuns.getLast())
+                && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount))) {
       SortedRun run = newRuns.removeLast();
       Iterables.addAll(changes, SortedRun.readAllRows(List.of(run)));
       mergedRowCount += run.getRowCount();

@@ -81,7 +81,9 @@ class KeyImagesTest {
           new Admission(
               Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 256 << 20);
       Table table = new Table(1, 1, "t", definition, PartitionIndex.EMPTY);
-return new KeyImages(table, ImageColumns.of(table, readerColumns),
+      return new KeyImages(
+          table,
+          ImageColumns.of(table, readerColumns),
           List.of(write),
           new Reservation(admission.getMemory(MemoryShare.DELTAS)));
     }

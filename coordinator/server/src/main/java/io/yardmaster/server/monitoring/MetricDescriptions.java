@@ -29,8 +29,9 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.deltas.fetches" -> "Calls for the changed rows that a peer has";
       case "yardmaster.deltas.read.keys" -> "Changed keys whose rows were read from the nodes";
       case "yardmaster.deltas.indexed.keys" -> "Changed keys that the key index has answered";
-case "yardmaster.deltas.filled.rows" -> "Rows that scans of whole tablets put into the key index";
-case "yardmaster.deltas.read.duration" -> "Time of a read of changed rows from the nodes";
+      case "yardmaster.deltas.filled.rows" ->
+          "Rows that scans of whole tablets put into the key index";
+      case "yardmaster.deltas.read.duration" -> "Time of a read of changed rows from the nodes";
       case "yardmaster.deltas.gaps" ->
           "Times that a cached result lacked the changed rows of a version";
       case "yardmaster.journal.append" ->

@@ -140,7 +140,9 @@ class CacheDifferentialTest {
     Iterator<String> indexSizes = Iterators.cycle("0", "200KiB", "1");
     for (Member coordinator : cluster.getCoordinators()) {
       Files.writeString(
-          coordinator.configFile(), "tablet_version_counters=true\nkey_index_bytes=%s\n".formatted(indexSizes.next()), StandardOpenOption.APPEND);
+          coordinator.configFile(),
+          "tablet_version_counters=true\nkey_index_bytes=%s\n".formatted(indexSizes.next()),
+          StandardOpenOption.APPEND);
     }
     testCluster.replaceCoordinators();
     runCommand("adopt", "fence", "--manifest", manifestFile);

@@ -1,7 +1,7 @@
 package io.yardmaster.simulator.cluster;
 
-import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.master.context.MasterSettings;
@@ -34,7 +34,8 @@ public record Scenario(
   public static Scenario drawScenario(Scheduler scheduler) {
     double faultShare = scheduler.drawElement(List.of(0.25, 0.5, 1.0));
     int nodeCount = scheduler.getRandom().nextInt(REPLICATION_FACTOR, 7);
-return new Scenario(nodeCount,
+    return new Scenario(
+        nodeCount,
         scheduler.drawBoolean(0.15) ? scheduler.getRandom().nextInt(1, 4) : 0,
         scheduler.getRandom().nextInt(1, 3),
         scheduler.drawDuration(40, 400),
@@ -60,8 +61,10 @@ return new Scenario(nodeCount,
             .with(MasterSettings.RECYCLE_BIN_RETENTION, drawTimeout(scheduler))
             .with(MasterSettings.ID_BLOCK_TIMEOUT, drawTimeout(scheduler))
             // The key index holds no row, some or all.
-.with(AdmissionSettings.KEY_INDEX_BYTES, List.of("1", "1KiB", "0", "0").get(nodeCount % 4))
-// Of the small two-phase loads, none, some or all are journaled.
+            .with(
+                AdmissionSettings.KEY_INDEX_BYTES,
+                List.of("1", "1KiB", "0", "0").get(nodeCount % 4))
+            // Of the small two-phase loads, none, some or all are journaled.
             .with(
                 IngestSettings.MAX_JOURNALED_LOAD_BYTES,
                 scheduler.drawElement(List.of("0", "150", "64KiB")))

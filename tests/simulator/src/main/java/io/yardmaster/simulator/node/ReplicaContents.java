@@ -107,7 +107,8 @@ final class ReplicaContents {
 
     Column sequence =
         Iterables.find(
-            schema.getColumnsList(), column -> column.getColumnId() == schema.getSequenceColumnId());
+            schema.getColumnsList(),
+            column -> column.getColumnId() == schema.getSequenceColumnId());
     if (partial) {
       keepValue(sequence.getColumnId(), current, written);
     }

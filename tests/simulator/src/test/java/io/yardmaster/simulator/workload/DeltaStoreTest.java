@@ -1,7 +1,5 @@
 package io.yardmaster.simulator.workload;
 
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -27,7 +25,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The coordinators' delta stores, without random faults. */
 class DeltaStoreTest extends ScriptedFixture {
@@ -37,7 +37,7 @@ class DeltaStoreTest extends ScriptedFixture {
 
   private record Snapshot(Partition partition, Multiset<List<Object>> rows) {}
 
-private final DashboardWriter writer = new DashboardWriter(scheduler);
+  private final DashboardWriter writer = new DashboardWriter(scheduler);
 
   @ParameterizedTest
   @MethodSource("listKindsAndIndexSizes")
@@ -94,7 +94,6 @@ private final DashboardWriter writer = new DashboardWriter(scheduler);
     loadRows(5);
 
     assertDeltasReachContents(start);
-
 
     // Each of the three nodes has every tablet.
     assertThat(scheduler.getCounters().count(FRAGMENTS)).isEqualTo(1);
@@ -257,10 +256,13 @@ private final DashboardWriter writer = new DashboardWriter(scheduler);
     scheduler.runFor(Duration.ofMinutes(1));
 
     assertThat(listReservedBytes()).containsOnly(0L);
-assertThat(cluster.getCoordinators()).map(host -> host.getServices().admission().getMemory(MemoryShare.KEY_INDEX).getUsedAmount()).containsOnly(0L);
-}
+    assertThat(cluster.getCoordinators())
+        .map(
+            host -> host.getServices().admission().getMemory(MemoryShare.KEY_INDEX).getUsedAmount())
+        .containsOnly(0L);
+  }
 
-private static Stream<Arguments> listKindsAndIndexSizes() {
+  private static Stream<Arguments> listKindsAndIndexSizes() {
     return Stream.of(DashboardTable.Kind.values())
         .flatMap(kind -> Stream.of(0, 1_000, 1 << 20).map(bytes -> Arguments.of(kind, bytes)));
   }
