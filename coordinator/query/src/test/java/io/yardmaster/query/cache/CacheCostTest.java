@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -111,6 +112,24 @@ class CacheCostTest {
 
     assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
         .isEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void waitsLongerForALaggingEntryWhoseScansWouldOverloadTheNodes() {
+    buildPanel();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.STALLED);
+    warehouse.loadRandomRows(events, 5, random);
+    List<CompletableFuture<List<String>>> queries =
+        Stream.generate(() -> fixture.startReader(fixture.openResult(createPanelOfNextHub())))
+            .limit(50)
+            .toList();
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    queries.forEach(fixture::awaitRows);
+
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .as("50 scans of 0.2 s are 2 cores")
+        .isCloseTo(Duration.ofSeconds(4), Duration.ofMillis(200));
   }
 
   @Test

@@ -233,7 +233,8 @@ final class IndexSession {
 
   /** Never fails: the keys of a tablet that stays incomplete are read by seeks. */
   private CompletableFuture<?> fillTablet(int bucket) {
-    KeyIndex.Fill fill = index.beginFill(bucket);
+    KeyIndex.Fill fill =
+        index.beginFill(bucket, before.rowCount() / keyIdsByBucket.length / STORED_ROWS_PER_KEY);
     return reader
         .readTablet(
             before,

@@ -117,15 +117,14 @@ public final class KeyIndex {
    * Stores written rows. If the memory is refused, it evicts other rows of the tablet, or these.
    */
   public void putRows(int bucket, Batch keys, Batch values) {
-    putRows(tablets[bucket], keys, values, /* isWritten= */ true);
+    if (keys.getRowCount() > 0) {
+      putRows(
+          tablets[bucket], keyCodec.encodeRows(keys), encodeValues(values), /* isWritten= */ true);
+    }
   }
 
-  private void putRows(Tablet tablet, Batch keys, Batch values, boolean isWritten) {
-    if (keys.getRowCount() == 0) {
-      return;
-    }
-    EncodedRows encodedKeys = keyCodec.encodeRows(keys);
-    EncodedRows encodedValues = valueCodec.encodeRows(expandColumns(values));
+  private static void putRows(
+      Tablet tablet, EncodedRows encodedKeys, EncodedRows encodedValues, boolean isWritten) {
     if (tablet.table.tryPutValues(encodedKeys, encodedValues, isWritten)) {
       return;
     }
@@ -148,25 +147,36 @@ public final class KeyIndex {
     return tablets[bucket].missCostRows;
   }
 
-  /** Starts to put all rows of the tablet at the current version. */
-  public Fill beginFill(int bucket) {
-    return new Fill(tablets[bucket]);
+  /**
+   * Starts to put all rows of the tablet at the current version, of which there are about so many.
+   */
+  public Fill beginFill(int bucket, long expectedRowCount) {
+    return new Fill(tablets[bucket], expectedRowCount);
   }
 
   /** The scan of a tablet into the index. If it is abandoned, the rows so far remain valid. */
   public final class Fill {
     private final Tablet tablet;
     private final long evictionCount;
+    private long expectedRowCount;
 
-    private Fill(Tablet tablet) {
+    private Fill(Tablet tablet, long expectedRowCount) {
       this.tablet = tablet;
+      this.expectedRowCount = expectedRowCount;
       evictionCount = tablet.evictionCount;
       tablet.missCostRows = 0;
     }
 
     /** Throws if the tablet does not fit, which should end the scan. */
     public void putRows(Batch keys, Batch values) {
-      KeyIndex.this.putRows(tablet, keys, values, /* isWritten= */ false);
+      if (keys.getRowCount() == 0) {
+        return;
+      }
+      EncodedRows encodedKeys = keyCodec.encodeRows(keys);
+      EncodedRows encodedValues = encodeValues(values);
+      tablet.table.presize(encodedKeys, encodedValues, expectedRowCount);
+      expectedRowCount = 0;
+      KeyIndex.putRows(tablet, encodedKeys, encodedValues, /* isWritten= */ false);
       if (tablet.evictionCount != evictionCount) {
         throw new YardmasterException(
             ErrorCode.MEMORY_LIMIT,
@@ -227,6 +237,10 @@ public final class KeyIndex {
     for (Tablet tablet : tablets) {
       tablet.table.close();
     }
+  }
+
+  private EncodedRows encodeValues(Batch values) {
+    return valueCodec.encodeRows(expandColumns(values));
   }
 
   private Batch expandColumns(Batch values) {

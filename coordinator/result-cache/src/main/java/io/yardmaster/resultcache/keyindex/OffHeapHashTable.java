@@ -129,6 +129,17 @@ public final class OffHeapHashTable implements AutoCloseable {
     return true;
   }
 
+  /** Makes room for {@code totalCount} entries like these at once, if the memory is granted. */
+  public void presize(EncodedRows keys, EncodedRows values, long totalCount) {
+    long entryBytes =
+        HEADER_BYTES
+            + ALIGNMENT / 2
+            + (keys.getByteCount() + (long) values.getByteCount()) / keys.getRowCount();
+    var _ =
+        totalCount <= entryCount
+            || (tryGrowSlots(totalCount) && tryMakeRoom((totalCount - entryCount) * entryBytes));
+  }
+
   public void removeKeys(EncodedRows keys) {
     MemorySegment keyBytes = MemorySegment.ofArray(keys.bytes);
     for (int row = 0; row < keys.getRowCount() && entryCount > 0; row++) {

@@ -33,6 +33,11 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
+  /** The node cores that the queries of one lagging entry can take without overloading them. */
+  private static final double SCAN_CORES_PER_ENTRY = 0.5;
+
+  private static final double MAX_LAG_EXTENSION = 10;
+
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
@@ -249,9 +254,7 @@ public final class CacheReader implements AutoCloseable {
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
     if (!state.isDone() && entry.isMaintained()) {
-      state =
-          limitLag(
-              state, entry, Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos()));
+      state = limitLag(state, entry, computeMaxLagNanos(entry, tablets, savedNanos));
     }
     if (!state.isDone()) {
       account.beginWait(savedNanos);
@@ -259,6 +262,17 @@ public final class CacheReader implements AutoCloseable {
     }
     var _ = state.thenAccept(value -> value.ifPresent(_ -> account.recordSaving(savedNanos)));
     return state;
+  }
+
+  /**
+   * Scans answer sooner than a lagging entry only if the nodes have the cores for them. The scans
+   * of a panel in high demand would queue instead, and slow the loads and the entry further.
+   */
+  private long computeMaxLagNanos(CacheEntry entry, PartitionTablets tablets, long savedNanos) {
+    double demandCores =
+        entry.getAccount().addWaitingQuery(savedNanos, services.clock().nanoTime());
+    double extension = Math.clamp(demandCores / SCAN_CORES_PER_ENTRY, 1, MAX_LAG_EXTENSION);
+    return Math.max((long) (extension * services.maxLag().toNanos()), tablets.estimateScanNanos());
   }
 
   /**

@@ -107,7 +107,7 @@ class KeyIndexTest {
   void knowsAbsentKeysOnlyAfterAFillThatFits() {
     createIndexes("100KiB");
     KeyIndex index = acquireIndex(1, 2, VALUES);
-    KeyIndex.Fill fill = index.beginFill(0);
+    KeyIndex.Fill fill = index.beginFill(0, /* expectedRowCount= */ 20);
     fill.putRows(createKeys(Batch.createRowRange(0, 10)), drawValues(10));
     assertThat(countUnknownKeys(index, 20)).isEqualTo(10);
 
@@ -117,7 +117,7 @@ class KeyIndexTest {
     assertThatThrownBy(
             () ->
                 index
-                    .beginFill(0)
+                    .beginFill(0, /* expectedRowCount= */ 20)
                     .putRows(createKeys(Batch.createRowRange(0, 10_000)), drawValues(10_000)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.MEMORY_LIMIT);
     assertThat(countUnknownKeys(index, 20)).isEqualTo(20);
