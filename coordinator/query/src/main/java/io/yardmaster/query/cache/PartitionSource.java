@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 
 /** Where a stage got the rows of one partition. */
 public enum PartitionSource {
-  /** Nowhere, because the minimum and maximum of a column exclude them. */
+  /** Nowhere, because a key filter, or the minimum and maximum of a column, exclude them. */
   PRUNED("prunedPartitions"),
   /** A maintained entry, which may have advanced to the query's version. */
   MAINTAINED("maintainedPartitions"),

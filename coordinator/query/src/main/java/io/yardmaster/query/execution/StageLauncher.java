@@ -1,5 +1,7 @@
 package io.yardmaster.query.execution;
 
+import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.query.cache.KeyPruner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
@@ -41,6 +43,7 @@ final class StageLauncher {
 
   private final AttemptResources resources;
   private final @Nullable Supplier<CacheReader> cacheReaders;
+  private final @Nullable ResultCache resultCache;
   private final LookUpCache lookUpCache;
   private final ConstantTimes constantTimes;
   private final boolean isHeavy;
@@ -63,6 +66,7 @@ final class StageLauncher {
       ExecutionProfile profile) {
     this.resources = resources;
     this.cacheReaders = cacheReaders;
+    this.resultCache = services.resultCache();
     this.lookUpCache = services.lookUpCache();
     this.constantTimes = services.constantTimes();
     this.isHeavy = isHeavy;
@@ -152,10 +156,17 @@ final class StageLauncher {
   }
 
   private List<PartitionScan> prunePartitions(PhysicalPlan.TableScan scan, PhysicalPlan stageRoot) {
-    return cacheReaders == null
-        ? scan.partitions()
-        : new RangePruner(cacheReaders, resources.getControl(), scan, isUnorderedLimit(stageRoot))
-            .selectPartitions();
+    if (cacheReaders == null) {
+      return scan.partitions();
+    }
+    List<PartitionScan> partitions =
+        KeyPruner.selectPartitions(requireNonNull(resultCache).getKeyFilters(), scan);
+    return new RangePruner(
+            cacheReaders,
+            resources.getControl(),
+            new PhysicalPlan.TableScan(scan.scan(), scan.table(), partitions),
+            isUnorderedLimit(stageRoot))
+        .selectPartitions();
   }
 
   private CachedStage.Caller createCaller(StageContext context, @Nullable StateMerge stateMerge) {

@@ -35,12 +35,17 @@ final class BucketPruner {
    * @param distributionColumns the index in {@code types} of each distribution column, or -1
    */
   BucketPruner(List<Expr> conjuncts, List<Integer> distributionColumns, List<DataType> types) {
-    keys =
-        distributionColumns.isEmpty()
-            ? null
-            : DeepRecursion.runPass(
-                    () -> Optional.ofNullable(listKeys(conjuncts, distributionColumns, types)))
-                .orElse(null);
+    keys = findKeys(conjuncts, distributionColumns, types);
+  }
+
+  /** Returns a superset of the keys that {@code conjuncts} allow, or null if they are many. */
+  static @Nullable Batch findKeys(
+      List<Expr> conjuncts, List<Integer> distributionColumns, List<DataType> types) {
+    return distributionColumns.isEmpty()
+        ? null
+        : DeepRecursion.runPass(
+                () -> Optional.ofNullable(listKeys(conjuncts, distributionColumns, types)))
+            .orElse(null);
   }
 
   /** Returns the ascending buckets to read in a partition with {@code bucketCount} buckets. */

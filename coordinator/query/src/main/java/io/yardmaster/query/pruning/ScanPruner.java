@@ -1,5 +1,7 @@
 package io.yardmaster.query.pruning;
 
+import org.jspecify.annotations.Nullable;
+import io.yardmaster.engine.vector.Batch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -60,6 +62,15 @@ public final class ScanPruner {
       }
     }
     return selected;
+  }
+
+  /** Returns a superset of the distribution keys that {@code conjuncts} allow, if they are few. */
+  public static @Nullable Batch listDistributionKeys(
+      Table table, List<Column> columns, List<Expr> conjuncts) {
+    return BucketPruner.findKeys(
+        conjuncts,
+        findColumns(table.definition().getDistribution().getColumnIdsList(), columns),
+        Lists.transform(columns, Column::getType));
   }
 
   /**

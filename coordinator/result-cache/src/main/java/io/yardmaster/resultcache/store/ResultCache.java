@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.store;
 
+import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -51,6 +52,7 @@ public final class ResultCache {
   private final EntryCompactor compactor;
   private final PanePrefetcher prefetcher;
   private final KeyedViewStore keyedViews;
+  private final KeyFilters keyFilters;
 
   private ResultCache(CacheEnvironment environment, EntryCopier copier) {
     Admission admission = environment.admission();
@@ -71,6 +73,7 @@ public final class ResultCache {
     policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services);
+    keyFilters = new KeyFilters(environment);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
     keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store));
   }
@@ -103,12 +106,15 @@ public final class ResultCache {
 
   public KeyedViewStore getKeyedViews() {
     return keyedViews;
+  public KeyFilters getKeyFilters() {
+    return keyFilters;
   }
 
   /** Drops every entry, and with it its memory and its subscription. */
   public void removeAllEntries() {
     store.removeAllEntries();
     keyedViews.removeAllEntries();
+    keyFilters.removeAllFilters();
   }
 
   @CanIgnoreReturnValue

@@ -1,0 +1,135 @@
+package io.yardmaster.query.cache;
+
+import static io.yardmaster.query.testing.TestWarehouse.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeDeltaSource;
+import io.yardmaster.query.testing.Plans;
+import io.yardmaster.query.testing.TestWarehouse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class KeyPrunerTest {
+  private static final int PARTITION_COUNT = 8;
+
+  private final TestWarehouse warehouse = new TestWarehouse();
+  private final Table table = warehouse.createDailyTable("events");
+  private final ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
+
+  /** The ranges of the ids overlap in all partitions. */
+  KeyPrunerTest() {
+    for (long id = 0; id < 80; id++) {
+      warehouse.loadRow(table, id % PARTITION_COUNT, id, 1L, 1L);
+    }
+  }
+
+  @Test
+  void buildsNoFilterForAFewLookUps() {
+    for (long id = 0; id < 5; id++) {
+      assertThat(countPrunedPartitions(warehouse.getImage(), id)).isZero();
+    }
+
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+  }
+
+  @Test
+  void readsOnlyThePartitionsThatHaveAKey() {
+    buildFilters();
+
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isEqualTo(PARTITION_COUNT - 1);
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43, 44, 1000))
+        .isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  @Test
+  void followsLoadsBeyondItsCapacity() {
+    buildFilters();
+
+    for (long id = 1000; id < 2200; id++) {
+      warehouse.loadRow(table, 5L, id, 1L, 1L);
+    }
+    warehouse.loadRow(table, 5L, 43L, 1L, 1L);
+
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isEqualTo(PARTITION_COUNT - 2);
+    assertThat(countPrunedPartitions(warehouse.getImage(), 44)).isEqualTo(PARTITION_COUNT - 1);
+    assertThat(countPrunedPartitions(warehouse.getImage(), 2199, 1000, 0))
+        .isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GAP", "STALLED"})
+  void readsAPartitionWhoseDeltasAreMissing(FakeDeltaSource.Mode mode) {
+    buildFilters();
+    fixture.deltas.setMode(mode);
+
+    warehouse.loadRow(table, 5L, 43L, 1L, 1L);
+
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isEqualTo(PARTITION_COUNT - 2);
+    assertThat(countPrunedPartitions(warehouse.getImage(), 44)).isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  /** A key may have been deleted between the query's version and the filter's scan. */
+  @Test
+  void readsAPartitionAtAVersionBeforeTheFiltersScan() {
+    MetadataImage oldImage = warehouse.getImage();
+    warehouse.loadRow(table, 5L, 1000L, 1L, 1L);
+
+    buildFilters();
+
+    assertThat(countPrunedPartitions(oldImage, 43)).isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  @Test
+  void returnsTheReferenceRowsUnderLoadsAndGaps() {
+    Random random = new Random(1);
+    List<MetadataImage> images = new ArrayList<>();
+    int prunedCount = 0;
+
+    for (int step = 0; step < 600; step++) {
+      long id = random.nextLong(400);
+      warehouse.loadRow(table, random.nextLong(PARTITION_COUNT), id, 1L, 1L);
+      images.add(warehouse.getImage());
+      fixture.deltas.setMode(
+          random.nextInt(50) == 0 ? FakeDeltaSource.Mode.GAP : FakeDeltaSource.Mode.EXACT);
+      MetadataImage image = images.get(Math.max(0, step - random.nextInt(3)));
+      prunedCount += countPrunedPartitions(image, id, random.nextLong(400));
+    }
+
+    assertThat(prunedCount).isGreaterThan(1000);
+  }
+
+  private void buildFilters() {
+    for (long id = 100; id < 140; id++) {
+      var _ = countPrunedPartitions(warehouse.getImage(), id);
+    }
+    assertThat(fixture.deltas.getSubscriptionCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  /** Also checks the rows of the look-up. */
+  private int countPrunedPartitions(MetadataImage image, long... ids) {
+    List<Expr> arguments = new ArrayList<>(List.of(Plans.createColumn(ID)));
+    for (long id : ids) {
+      arguments.add(Plans.createConstant(id));
+    }
+    LogicalPlan plan =
+        Plans.scanTable(table, Plans.createCall("in", arguments.toArray(Expr[]::new)));
+    QueryResult result = fixture.executor.execute(plan, image, ExecutorFixture.OPTIONS);
+    assertThat(fixture.awaitRows(fixture.startReader(result)))
+        .isEqualTo(warehouse.computeExpectedRows(plan, image));
+    String gather = result.describeExecution().getFirst();
+    return gather.contains("prunedPartitions=")
+        ? Integer.parseInt(gather.replaceFirst(".*prunedPartitions=(\\d+).*", "$1"))
+        : 0;
+  }
+}

@@ -1,0 +1,226 @@
+package io.yardmaster.resultcache.keyfilter;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.collect.Lists;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.store.CacheEnvironment;
+import io.yardmaster.resultcache.store.PartitionTablets;
+import io.yardmaster.resultcache.store.ViewScanner;
+import io.yardmaster.resultcache.view.BuildPlan;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator's filters. A partition gets one once its look-ups have cost as much as a scan of
+ * its keys, and keeps it while that saves more than its deltas cost. Costs are in scanned rows.
+ * Thread-safe, and never blocks.
+ */
+public final class KeyFilters {
+  private static final Logger logger = LoggerFactory.getLogger(KeyFilters.class);
+
+  /** A seek takes a node about 0.2 ms. */
+  public static final long SEEK_COST = 2_000;
+
+  /** Keeps a few look-ups from building filters for a small table. */
+  static final long MIN_BUILD_COST = 16 * SEEK_COST;
+
+  /** The delta of an upsert may need the replaced row, which is read in batches. */
+  private static final long COST_PER_UPSERTED_ROW = 200;
+
+  private static final int MAX_RUNNING_BUILD_COUNT = 2;
+  private static final int MAX_BACKOFF_SHIFT = 6;
+  private static final int MAX_PARTITION_COUNT = 50_000;
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
+  private static final class Entry {
+    final AtomicLong missedCost = new AtomicLong();
+    volatile @Nullable PartitionKeyFilter filter;
+
+    /** Each build that did not last doubles the misses before the next. */
+    volatile int buildCount;
+
+    boolean isRemoved;
+
+    synchronized boolean trySetFilter(PartitionKeyFilter newFilter) {
+      if (isRemoved || filter != null) {
+        return false;
+      }
+      filter = newFilter;
+      return true;
+    }
+
+    synchronized void clearFilter(PartitionKeyFilter closedFilter) {
+      if (closedFilter.equals(filter)) {
+        filter = null;
+        missedCost.set(0);
+        buildCount = Math.min(MAX_BACKOFF_SHIFT, buildCount + 1);
+      }
+    }
+
+    synchronized void remove() {
+      isRemoved = true;
+      if (filter != null) {
+        filter.close();
+      }
+    }
+  }
+
+  private final CacheEnvironment environment;
+  private final KeyFilterMemory memory;
+  private final Semaphore buildPermits = new Semaphore(MAX_RUNNING_BUILD_COUNT);
+
+  /** A partition's distribution columns never change. */
+  private final Cache<Long, Entry> entriesByPartitionId =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .scheduler(Scheduler.systemScheduler())
+          .maximumSize(MAX_PARTITION_COUNT)
+          .expireAfterAccess(MAX_IDLE_TIME)
+          .<Long, Entry>removalListener((_, entry, _) -> requireNonNull(entry).remove())
+          .build();
+
+  public KeyFilters(CacheEnvironment environment) {
+    this.environment = environment;
+    this.memory = new KeyFilterMemory(environment.admission().getMemory(MemoryShare.RESULT_CACHE));
+  }
+
+  /** The keys of one scan. */
+  public final class Probe {
+    private final Table table;
+    private final int[] hashes;
+
+    /** {@code keys} has the distribution columns of {@code table}, none of them floating-point. */
+    public Probe(Table table, Batch keys) {
+      this.table = table;
+      this.hashes = KeyHashSet.hashKeys(keys);
+    }
+
+    /**
+     * Returns true only if {@code partition} has none of the keys at its visible version.
+     *
+     * @param readCost of the query's read of the partition
+     */
+    public boolean canSkip(Partition partition, long readCost) {
+      Entry entry = entriesByPartitionId.get(partition.id(), _ -> new Entry());
+      PartitionKeyFilter filter = entry.filter;
+      if (filter == null) {
+        long buildCost = (partition.rowCount() + MIN_BUILD_COST) << entry.buildCount;
+        if (entry.missedCost.addAndGet(readCost) >= buildCost) {
+          tryStartBuild(entry, table, partition.id());
+        }
+        return false;
+      }
+      if (filter.isClosed()) {
+        entry.clearFilter(filter);
+        return false;
+      }
+      return filter.excludesKeys(partition.visibleVersion(), hashes, readCost);
+    }
+  }
+
+  public void removeAllFilters() {
+    entriesByPartitionId.invalidateAll();
+  }
+
+  private void tryStartBuild(Entry entry, Table table, long partitionId) {
+    if (buildPermits.tryAcquire()) {
+      var _ =
+          CompletableFuture.supplyAsync(
+                  () -> buildFilter(entry, table, partitionId), environment.buildExecutor())
+              .thenCompose(build -> build)
+              .whenComplete((_, _) -> buildPermits.release());
+    }
+  }
+
+  private CompletableFuture<?> buildFilter(Entry entry, Table table, long partitionId) {
+    MetadataImage image = environment.newestImage().get();
+    Partition partition = image.partitions().get(partitionId);
+    if (partition == null) {
+      return CompletableFuture.allOf();
+    }
+    List<Column> columns =
+        table.definition().getDistribution().getColumnIdsList().stream()
+            .map(id -> table.getColumn(id).getColumn())
+            .toList();
+    long costPerDeltaRow =
+        table.definition().getKeyModel() == KeyModel.DUPLICATE ? 1 : COST_PER_UPSERTED_ROW;
+    PartitionKeyFilter filter =
+        new PartitionKeyFilter(
+            new PartitionKeyFilter.Source(
+                partitionId,
+                columns,
+                partition.visibleVersion(),
+                partition.rowCount(),
+                costPerDeltaRow),
+            environment.deltas(),
+            environment.buildExecutor(),
+            memory.new Account());
+    if (!entry.trySetFilter(filter) || !filter.tryBeginScan()) {
+      filter.close();
+      return CompletableFuture.allOf();
+    }
+    ViewScanner.Scan scan = startScan(image, partition, columns);
+    return addRemainingKeys(scan, filter)
+        .whenComplete(
+            (isComplete, failure) -> {
+              scan.close();
+              if (failure == null && isComplete) {
+                filter.finishScan();
+              } else {
+                logger.debug("Cannot build the key filter of partitionId={}", partitionId, failure);
+                filter.close();
+              }
+            });
+  }
+
+  private ViewScanner.Scan startScan(
+      MetadataImage image, Partition partition, List<Column> columns) {
+    PlanNode node =
+        PlanNode.newBuilder().setScan(PlanNode.Scan.newBuilder().addAllColumns(columns)).build();
+    IntList buckets = IntList.of(Batch.createRowRange(0, partition.layout().getBucketCount()));
+    return environment
+        .scannerFactory()
+        .apply(image)
+        .startScan(
+            new BuildPlan(List.of(node), List.copyOf(Lists.transform(columns, Column::getType))),
+            List.of(new PartitionTablets(partition, buckets)));
+  }
+
+  /** The result is false if the filter has not taken all keys. */
+  private CompletableFuture<Boolean> addRemainingKeys(
+      ViewScanner.Scan scan, PartitionKeyFilter filter) {
+    return scan.fetchRows()
+        .thenComposeAsync(
+            fetched -> {
+              if (fetched.isEmpty()) {
+                return CompletableFuture.completedFuture(true);
+              }
+              for (Iterator<ViewScanner.PartitionRows> parts = fetched.get(); parts.hasNext(); ) {
+                if (!filter.tryAddScannedKeys(parts.next().rows())) {
+                  return CompletableFuture.completedFuture(false);
+                }
+              }
+              return addRemainingKeys(scan, filter);
+            },
+            environment.buildExecutor());
+  }
+}
