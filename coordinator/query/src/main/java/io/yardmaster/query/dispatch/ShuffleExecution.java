@@ -1,5 +1,6 @@
 package io.yardmaster.query.dispatch;
 
+import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -206,7 +207,7 @@ final class ShuffleExecution {
     }
   }
 
-  private static void startSources(PlacedStage consumer, Runnable admissionHandler) {
+  private void startSources(PlacedStage consumer, Runnable admissionHandler) {
     if (consumer.sources().isEmpty()) {
       admissionHandler.run();
       return;
@@ -217,8 +218,12 @@ final class ShuffleExecution {
     }
   }
 
-  private static void startProducer(
+  private void startProducer(
       PlacedStage producer, int consumerCount, Runnable admissionHandler) {
+    // Its statistics go only to the consuming nodes (Q4).
+    services
+        .scannedRowCounter()
+        .increment((double) PartitionScan.estimateRowCount(producer.stage().partitions()));
     int fragmentCount = producer.fragments().size();
     Output output = producer.stage().output().toBuilder().setStreamCount(consumerCount).build();
     long bufferBytes = RemoteFragment.getBufferBytes(fragmentCount * consumerCount);

@@ -30,6 +30,10 @@ record LookUp(Join join, boolean isLeftSmall) {
     return isLeftSmall ? join.right() : join.left();
   }
 
+  int getSmallColumn(PlanNode.Join.Key key) {
+    return isLeftSmall ? key.getLeftColumn() : key.getRightColumn();
+  }
+
   /** Returns whether the rows of the large input that match no key cannot affect the result. */
   boolean isValid() {
     return !join.keys().isEmpty()
@@ -50,13 +54,12 @@ record LookUp(Join join, boolean isLeftSmall) {
   LogicalPlan restrictLargeInput(KeySource source) {
     LogicalPlan input = getLargeInput();
     for (PlanNode.Join.Key key : join.keys()) {
-      int smallColumn = isLeftSmall ? key.getLeftColumn() : key.getRightColumn();
       int largeColumn = isLeftSmall ? key.getRightColumn() : key.getLeftColumn();
       // Floating-point keys prune no buckets, since -0 equals 0.
       Collection<Object> values =
           Types.isFloatingPoint(input.types().get(largeColumn))
               ? null
-              : source.listValues(smallColumn, key.getNullSafe());
+              : source.listValues(getSmallColumn(key), key.getNullSafe());
       if (values != null) {
         input =
             values.isEmpty()

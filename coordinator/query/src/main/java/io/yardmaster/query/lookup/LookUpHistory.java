@@ -5,7 +5,7 @@ import com.google.common.math.IntMath;
 import java.util.Map;
 
 /**
- * The join inputs that were too large for a look-up, by their shape without literals. After
+ * The sizes that the small inputs of look-ups have had, by their shape without literals. After
  * consecutive failures, ever more runs skip the attempt. One large customer among small ones makes
  * no run skip it. Thread-safe.
  */
@@ -16,6 +16,8 @@ public final class LookUpHistory {
   /** Other literals or data may make the input small again. */
   private static final int MAX_SKIP_COUNT = 64;
 
+  private static final int MAX_FEW_ROWS_SCORE = 4;
+
   private record Failures(int consecutiveCount, int remainingSkipCount) {}
 
   private final Map<Long, Failures> failuresByShape =
@@ -24,6 +26,26 @@ public final class LookUpHistory {
           .maximumSize(MAX_SHAPE_COUNT)
           .<Long, Failures>build()
           .asMap();
+
+  /** Rises with each run that has few rows, and falls with each other one. Only positive scores. */
+  private final Map<Long, Integer> fewRowsScoresByShape =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_SHAPE_COUNT)
+          .<Long, Integer>build()
+          .asMap();
+
+  boolean expectsFewRows(long shape) {
+    return fewRowsScoresByShape.containsKey(shape);
+  }
+
+  void recordSize(long shape, boolean hasFewRows) {
+    if (!hasFewRows) {
+      fewRowsScoresByShape.computeIfPresent(shape, (_, score) -> score == 1 ? null : score - 1);
+    } else if (fewRowsScoresByShape.getOrDefault(shape, 0) < MAX_FEW_ROWS_SCORE) {
+      fewRowsScoresByShape.merge(shape, 1, Integer::sum);
+    }
+  }
 
   /** Returns whether this run tries the input, and otherwise counts it as skipped. */
   boolean tryBeginAttempt(long shape) {

@@ -1,5 +1,8 @@
 package io.yardmaster.query.lookup;
 
+import com.google.common.math.LongMath;
+import java.util.OptionalLong;
+import io.yardmaster.protocol.PlanNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -32,6 +35,11 @@ public final class LookUpPlanner {
   /** Bounds the round trips and the wasted scans of a query with many joins. */
   private static final int MAX_RUN_COUNT = 8;
 
+  private static final int MAX_FEW_ROW_COUNT = 999;
+
+  /** An inner join may drop some of the first rows. */
+  private static final int MIN_SPARE_ROW_COUNT = 10;
+
   private final LookUpSelector selector;
   private final LookUpHistory history;
   private final InputRunner runner;
@@ -39,8 +47,8 @@ public final class LookUpPlanner {
   /** The inputs that the coordinator must hold, each with the shape of its look-up. */
   private final IdentityHashMap<LogicalPlan, Long> shapesByLocalInput = new IdentityHashMap<>(2);
 
-  /** The rewritten joins whose rows arise on the coordinator. */
-  private final Set<LogicalPlan> localJoins = Sets.newIdentityHashSet();
+  /** The rewritten plans whose rows arise on the coordinator. */
+  private final Set<LogicalPlan> localPlans = Sets.newIdentityHashSet();
 
   private final List<Long> appliedShapes = new ArrayList<>();
   private int runCount;
@@ -67,6 +75,11 @@ public final class LookUpPlanner {
         }
       }
     }
+    if (plan instanceof LogicalPlan.Sort sort
+        && findTopRowsSource(sort) instanceof TopRowsSource source) {
+      lines.add(
+          "LookUp with only the top rows of " + new LookUpSelector(image).listTableNames(source.input()));
+    }
     if (!(plan instanceof LogicalPlan.Shared)) {
       plan.getInputs().forEach(input -> lines.addAll(describeLookUps(input, image)));
     }
@@ -78,6 +91,10 @@ public final class LookUpPlanner {
     return switch (plan) {
       case LogicalPlan.Shared _, LogicalPlan.Scan _, LogicalPlan.Values _ -> plan;
       case Join join -> rewriteJoin(join);
+      case LogicalPlan.Sort sort -> {
+        LogicalPlan topRows = tryJoinTopRows(sort);
+        yield sort.withInputs(List.of(topRows == null ? rewritePlan(sort.input()) : topRows));
+      }
       case Project project when project.input() instanceof Join join ->
           addProject(rewriteJoin(join), project);
       default -> plan.withInputs(List.copyOf(Lists.transform(plan.getInputs(), this::rewritePlan)));
@@ -102,6 +119,60 @@ public final class LookUpPlanner {
     appliedShapes.forEach(history::recordSuccess);
   }
 
+  /**
+   * Joins only the first rows of the input that has the sort keys. Returns a plan with the same top
+   * rows as the input of {@code sort}, or null if the joins drop too many.
+   */
+  private @Nullable LogicalPlan tryJoinTopRows(LogicalPlan.Sort sort) {
+    TopRowsSource source = findTopRowsSource(sort);
+    if (source == null) {
+      return null;
+    }
+    long rowCount = countTopRows(sort);
+    long shape = PlanShape.computeHash(sort);
+    if (!tryBeginRun(shape)) {
+      return null;
+    }
+    long candidateCount = rowCount + rowCount / 2 + MIN_SPARE_ROW_COUNT;
+    SmallInput candidates = tryRun(source.selectFirstRows(candidateCount));
+    if (candidates != null) {
+      LogicalPlan candidateRows = candidates.toPlan();
+      localPlans.add(candidateRows);
+      LogicalPlan joined = rewritePlan(source.replacer().apply(candidateRows));
+      SmallInput topRows =
+          gathersLargeInput(joined)
+              ? null
+              : tryRun(new LogicalPlan.Sort(joined, sort.keys(), 0, OptionalLong.of(rowCount)));
+      if (topRows != null
+          && (topRows.countRows() == rowCount || candidates.countRows() < candidateCount)) {
+        appliedShapes.add(shape);
+        return topRows.toPlan();
+      }
+    }
+    history.recordFailure(shape);
+    return null;
+  }
+
+  private static @Nullable TopRowsSource findTopRowsSource(LogicalPlan.Sort sort) {
+    TopRowsSource source =
+        sort.keys().isEmpty() || countTopRows(sort) > MAX_FEW_ROW_COUNT
+            ? null
+            : TopRowsSource.find(sort);
+    return source != null && LookUpSelector.canRunAlone(sort) ? source : null;
+  }
+
+  private static long countTopRows(LogicalPlan.Sort sort) {
+    return LongMath.saturatedAdd(sort.offset(), sort.limit().orElse(Long.MAX_VALUE));
+  }
+
+  private boolean tryBeginRun(long shape) {
+    if (runCount == MAX_RUN_COUNT || !history.tryBeginAttempt(shape)) {
+      return false;
+    }
+    runCount++;
+    return true;
+  }
+
   private LogicalPlan rewriteJoin(Join original) {
     Join join = original;
     for (boolean isLeftSmall : listSides(original)) {
@@ -117,28 +188,46 @@ public final class LookUpPlanner {
         return rewritten;
       }
     }
-    // A join with rows on the coordinator would bring all of its other input there.
-    boolean gathersLargeInput = hasLocalJoin(join) && isExpectedLarge(join.right());
-    return gathersLargeInput ? original : join;
+    return gathersLargeInput(join) ? original : join;
   }
 
   private @Nullable LogicalPlan tryLookUp(LookUp lookUp) {
     long shape = 2 * PlanShape.computeHash(lookUp.join()) + (lookUp.isLeftSmall() ? 1 : 0);
-    if (runCount == MAX_RUN_COUNT || !history.tryBeginAttempt(shape)) {
+    if (!tryBeginRun(shape)) {
       return null;
     }
-    runCount++;
-    List<Batch> batches = runner.tryReadRows(lookUp.getSmallInput());
-    LogicalPlan rewritten =
-        batches == null
-            ? null
-            : tryJoinRows(lookUp, new SmallInput(lookUp.getSmallInput().types(), batches), shape);
+    SmallInput rows = readSmallInput(lookUp, shape);
+    LogicalPlan rewritten = rows == null ? null : tryJoinRows(lookUp, rows, shape);
     if (rewritten == null) {
       history.recordFailure(shape);
     } else {
       appliedShapes.add(shape);
     }
     return rewritten;
+  }
+
+  /** The result cache maintains top rows for all values of a filter, but not a plain selection. */
+  private @Nullable SmallInput readSmallInput(LookUp lookUp, long shape) {
+    LogicalPlan input = lookUp.getSmallInput();
+    SmallInput rows = null;
+    if (history.expectsFewRows(shape) && selector.isFullScanWithFilter(input)) {
+      List<PlanNode.Sort.Key> order =
+          List.of(
+              PlanNode.Sort.Key.newBuilder()
+                  .setColumn(lookUp.getSmallColumn(lookUp.join().keys().getFirst()))
+                  .build());
+      rows = tryRun(new LogicalPlan.Sort(input, order, 0, OptionalLong.of(MAX_FEW_ROW_COUNT + 1)));
+    }
+    if (rows == null || rows.countRows() > MAX_FEW_ROW_COUNT) {
+      rows = tryRun(input);
+    }
+    history.recordSize(shape, rows != null && rows.countRows() <= MAX_FEW_ROW_COUNT);
+    return rows;
+  }
+
+  private @Nullable SmallInput tryRun(LogicalPlan input) {
+    List<Batch> batches = runner.tryReadRows(input);
+    return batches == null ? null : new SmallInput(input.types(), batches);
   }
 
   private @Nullable LogicalPlan tryJoinRows(LookUp lookUp, SmallInput rows, long shape) {
@@ -151,7 +240,7 @@ public final class LookUpPlanner {
     LogicalPlan join = lookUp.createJoin(small, large);
     shapesByLocalInput.put(lookUp.canBroadcast() ? small : large, shape);
     if (!lookUp.canBroadcast() || large instanceof LogicalPlan.Values) {
-      localJoins.add(join instanceof Project project ? project.input() : join);
+      localPlans.add(join instanceof Project project ? project.input() : join);
     }
     return join;
   }
@@ -168,9 +257,15 @@ public final class LookUpPlanner {
             .toList());
   }
 
-  private boolean hasLocalJoin(LogicalPlan plan) {
-    return !localJoins.isEmpty()
-        && (localJoins.contains(plan) || Iterables.any(plan.getInputs(), this::hasLocalJoin));
+  /** A join with rows on the coordinator brings all of its other input there. */
+  private boolean gathersLargeInput(LogicalPlan plan) {
+    return !localPlans.isEmpty()
+        && ((plan instanceof Join join && isExpectedLarge(join.right()) && hasLocalRows(join))
+            || Iterables.any(plan.getInputs(), this::gathersLargeInput));
+  }
+
+  private boolean hasLocalRows(LogicalPlan plan) {
+    return localPlans.contains(plan) || Iterables.any(plan.getInputs(), this::hasLocalRows);
   }
 
   private static boolean isExpectedLarge(LogicalPlan plan) {

@@ -50,6 +50,11 @@ final class LookUpSelector {
         > (isCertainlySmall ? 0 : Fragmenter.MAX_DIMENSION_ROW_COUNT);
   }
 
+  /** Returns whether {@code plan} filters a whole table, which a cached view would spare it. */
+  boolean isFullScanWithFilter(LogicalPlan plan) {
+    return isFilteredStream(plan) && !isSelective(plan);
+  }
+
   /** Returns the names of the tables that {@code plan} reads. */
   List<String> listTableNames(LogicalPlan plan) {
     return Streams.stream(listScans(plan))
@@ -57,12 +62,16 @@ final class LookUpSelector {
         .toList();
   }
 
-  /** A shared relation must be computed in the same attempt as its other references. */
   private boolean mayBeSmall(LogicalPlan plan) {
     return (plan.estimatedRowCount() <= Fragmenter.MAX_BROADCAST_ROW_COUNT
             || isSelective(plan)
             || isFilteredStream(plan))
-        && !Iterables.any(listOperators(plan), LogicalPlan.Shared.class::isInstance);
+        && canRunAlone(plan);
+  }
+
+  /** A shared relation must be computed in the same attempt as its other references. */
+  static boolean canRunAlone(LogicalPlan plan) {
+    return !Iterables.any(listOperators(plan), LogicalPlan.Shared.class::isInstance);
   }
 
   /** Returns whether the rows pass a filter, and arrive while their scan still runs. */

@@ -83,6 +83,23 @@ class LookUpJoinTest {
   }
 
   @Test
+  void readsAllRowsOfAnInputThatUsuallyHasFew() {
+    for (long id = 0; id < 1100; id++) {
+      warehouse.loadRow(small, id % 9, id, 102L, 1L);
+    }
+    ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
+
+    for (long hub : List.of(100L, 100L, 102L)) {
+      LogicalPlan input = scanTable(small, 150_000, Plans.compareColumn(HUB, "equal", hub));
+      List<String> description =
+          checkRows(fixture, joinOnDay(Kind.SEMI, input, scanTable(large, 1e6)));
+      if (hub == 102) {
+        assertThat(description).anyMatch(line -> line.contains("limit=1000"));
+      }
+    }
+  }
+
+  @Test
   void triesAnInputLessOftenThatIsAlwaysTooLarge() {
     ExecutorFixture fixture =
         new ExecutorFixture(
@@ -123,6 +140,35 @@ class LookUpJoinTest {
     }
 
     assertThat(lookUpCount).isGreaterThan(200);
+  }
+
+  /** The output has only the sort keys, since ties leave the other columns open. */
+  @Test
+  void returnsTheReferenceTopRowsOfGeneratedJoins() {
+    int topRowsCount = 0;
+
+    for (int index = 0; index < 300; index++) {
+      ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
+      LogicalPlan join = generateJoin(scanTable(large, 5e5), scanTable(small, 5e5));
+      List<PlanNode.Sort.Key> keys = new ArrayList<>();
+      List<Expr> outputs = new ArrayList<>();
+      for (int count = 0; count < 2; count++) {
+        int column = random.nextInt(Math.min(8, join.types().size()));
+        keys.add(
+            PlanNode.Sort.Key.newBuilder()
+                .setColumn(column)
+                .setDescending(random.nextBoolean())
+                .setNullsFirst(random.nextBoolean())
+                .build());
+        outputs.add(new Expr.ColumnReference(column, join.types().get(column)));
+      }
+      LogicalPlan sort =
+          new LogicalPlan.Sort(join, keys, random.nextInt(9), OptionalLong.of(random.nextInt(60)));
+      List<String> description = checkRows(fixture, new LogicalPlan.Project(sort, outputs));
+      topRowsCount += description.get(2).contains("Values") ? 1 : 0;
+    }
+
+    assertThat(topRowsCount).isGreaterThan(20);
   }
 
   /** Every input has four BIGINT columns. */
