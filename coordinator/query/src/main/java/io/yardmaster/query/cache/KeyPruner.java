@@ -9,12 +9,16 @@ import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Prunes the partitions of a scan whose predicate lists the values of the distribution key. */
 public final class KeyPruner {
   private KeyPruner() {}
 
-  /** Returns the partitions that may have one of the keys, but at least one, as a stage requires. */
+  /**
+   * Returns the partitions that may have one of the keys, but at least one, as a stage requires.
+   */
   public static List<PartitionScan> selectPartitions(
       KeyFilters filters, PhysicalPlan.TableScan scan) {
     List<PartitionScan> partitions = scan.partitions();
@@ -34,7 +38,9 @@ public final class KeyPruner {
     List<PartitionScan> selected = new ArrayList<>();
     for (PartitionScan partition : partitions) {
       long tabletCost = KeyFilters.SEEK_COST + (isSeek ? 0 : partition.estimateRowsPerTablet());
-      if (!probe.canSkip(partition.partition(), tabletCost * partition.buckets().size())) {
+      IntPredicate mayExist =
+          probe.testKeys(partition.partition(), tabletCost * partition.buckets().size());
+      if (IntStream.range(0, keys.getRowCount()).anyMatch(mayExist)) {
         selected.add(partition);
       }
     }

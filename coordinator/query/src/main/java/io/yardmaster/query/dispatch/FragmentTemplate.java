@@ -76,6 +76,10 @@ public final class FragmentTemplate implements Stage.PlanFactory {
     return !sources.isEmpty();
   }
 
+  public List<PlanNode> getEncodedNodes() {
+    return encodedNodes.get();
+  }
+
   /** Returns the plan nodes with only the predicates that {@code partition} needs. */
   public List<PlanNode> encodeForPartition(PartitionScan partition) {
     if (partition.conjuncts().equals(scanConjuncts)) {

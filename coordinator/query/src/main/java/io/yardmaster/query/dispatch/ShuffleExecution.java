@@ -1,6 +1,5 @@
 package io.yardmaster.query.dispatch;
 
-import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -8,6 +7,7 @@ import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.dispatch.NodeLinks.Link;
+import io.yardmaster.query.pruning.PartitionScan;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -218,8 +218,7 @@ final class ShuffleExecution {
     }
   }
 
-  private void startProducer(
-      PlacedStage producer, int consumerCount, Runnable admissionHandler) {
+  private void startProducer(PlacedStage producer, int consumerCount, Runnable admissionHandler) {
     // Its statistics go only to the consuming nodes (Q4).
     services
         .scannedRowCounter()

@@ -50,11 +50,10 @@ final class ExecutionProfile {
     IdentityHashMap<PhysicalPlan, Set<Long>> storageNodeIds = new IdentityHashMap<>();
     for (RemoteStage stage : stages) {
       for (StageOutput.FragmentStatistics fragment : stage.output().getStatistics()) {
-        for (int index = 0; index < fragment.operators().size(); index++) {
+        List<OperatorStatistics> operators = mergeScans(fragment.operators(), stage.nodes().size());
+        for (int index = 0; index < operators.size(); index++) {
           PhysicalPlan node = stage.nodes().get(index);
-          remoteStatistics
-              .computeIfAbsent(node, _ -> new ArrayList<>())
-              .add(fragment.operators().get(index));
+          remoteStatistics.computeIfAbsent(node, _ -> new ArrayList<>()).add(operators.get(index));
           storageNodeIds.computeIfAbsent(node, _ -> new HashSet<>()).add(fragment.nodeId());
         }
       }
@@ -71,6 +70,25 @@ final class ExecutionProfile {
     return PlanPrinter.printPlan(
         plan,
         node -> cacheUses.getOrDefault(node, () -> "").get() + annotations.getOrDefault(node, ""));
+  }
+
+  /** A scan with a key list for each tablet is several scans, followed by their union. */
+  private static List<OperatorStatistics> mergeScans(
+      List<OperatorStatistics> operators, int nodeCount) {
+    int scanCount = operators.size() - nodeCount;
+    if (scanCount <= 0) {
+      return operators;
+    }
+    OperatorStatistics.Builder union = operators.get(scanCount).toBuilder();
+    for (OperatorStatistics scan : operators.subList(0, scanCount)) {
+      union
+          .setScannedRowCount(union.getScannedRowCount() + scan.getScannedRowCount())
+          .setElapsedNanos(union.getElapsedNanos() + scan.getElapsedNanos());
+    }
+    List<OperatorStatistics> merged =
+        new ArrayList<>(operators.subList(scanCount, operators.size()));
+    merged.set(0, union.build());
+    return merged;
   }
 
   /** Rows are summed over the fragments; time and memory are the highest of any. */

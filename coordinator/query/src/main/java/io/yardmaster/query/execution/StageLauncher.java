@@ -1,7 +1,5 @@
 package io.yardmaster.query.execution;
 
-import io.yardmaster.resultcache.store.ResultCache;
-import io.yardmaster.query.cache.KeyPruner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
@@ -9,21 +7,23 @@ import com.google.common.collect.Multiset;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.cache.CachedStage;
 import io.yardmaster.query.cache.ConstantTimes;
+import io.yardmaster.query.cache.KeyPruner;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.cache.RangePruner;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
+import io.yardmaster.query.lookup.TabletKeyLists;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.query.resource.ScanHistory;
 import io.yardmaster.query.view.StageViews;
+import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
@@ -43,7 +43,7 @@ final class StageLauncher {
 
   private final AttemptResources resources;
   private final @Nullable Supplier<CacheReader> cacheReaders;
-  private final @Nullable ResultCache resultCache;
+  private final @Nullable KeyFilters keyFilters;
   private final LookUpCache lookUpCache;
   private final ConstantTimes constantTimes;
   private final boolean isHeavy;
@@ -66,7 +66,8 @@ final class StageLauncher {
       ExecutionProfile profile) {
     this.resources = resources;
     this.cacheReaders = cacheReaders;
-    this.resultCache = services.resultCache();
+    this.keyFilters =
+        cacheReaders == null ? null : requireNonNull(services.resultCache()).getKeyFilters();
     this.lookUpCache = services.lookUpCache();
     this.constantTimes = services.constantTimes();
     this.isHeavy = isHeavy;
@@ -114,6 +115,16 @@ final class StageLauncher {
     if (mode instanceof CacheMode.SingleVersion && LookUpCache.isLookUp(template)) {
       return lookUpCache.openRows(template, () -> scanStage(context), sources::add);
     }
+    if (context.history() != null
+        && (mode instanceof CacheMode.SingleVersion || TabletKeyLists.find(template) != null)) {
+      Stage seeks = createScanStage(template, template.getPartitions());
+      if (context.history().isCheapSeek(seeks.partitions())) {
+        sources.add(PartitionSource.SCANNED, seeks.partitions().size());
+        sources.add(
+            PartitionSource.PRUNED, template.getPartitions().size() - seeks.partitions().size());
+        return startProfiled(context, seeks);
+      }
+    }
     CachedStage stage =
         new CachedStage(
             requireNonNull(cacheReaders).get(),
@@ -147,7 +158,14 @@ final class StageLauncher {
     FragmentTemplate template = context.template();
     return isPreview(template)
         ? openInGrowingSteps(context)
-        : startProfiled(context, template.createStage(Output.getDefaultInstance()));
+        : startProfiled(context, createScanStage(template, template.getPartitions()));
+  }
+
+  private Stage createScanStage(FragmentTemplate template, List<PartitionScan> partitions) {
+    TabletKeyLists keyLists = TabletKeyLists.find(template);
+    return keyLists == null
+        ? template.createScanStage(partitions)
+        : keyLists.createStage(partitions, keyFilters);
   }
 
   private static boolean isUnorderedLimit(PhysicalPlan node) {
@@ -159,8 +177,7 @@ final class StageLauncher {
     if (cacheReaders == null) {
       return scan.partitions();
     }
-    List<PartitionScan> partitions =
-        KeyPruner.selectPartitions(requireNonNull(resultCache).getKeyFilters(), scan);
+    List<PartitionScan> partitions = KeyPruner.selectPartitions(requireNonNull(keyFilters), scan);
     return new RangePruner(
             cacheReaders,
             resources.getControl(),
@@ -173,7 +190,7 @@ final class StageLauncher {
     return new CachedStage.Caller() {
       @Override
       public Operator scanPartitions(List<PartitionScan> partitions) {
-        return startProfiled(context, context.template().createScanStage(partitions));
+        return startProfiled(context, createScanStage(context.template(), partitions));
       }
 
       @Override
@@ -196,7 +213,7 @@ final class StageLauncher {
     List<Operator> steps = new ArrayList<>();
     for (int start = 0; start < partitions.size(); start = start * LIMIT_STEP_GROWTH + 1) {
       int end = Math.min(partitions.size(), start * LIMIT_STEP_GROWTH + 1);
-      Stage stage = template.createScanStage(partitions.subList(start, end));
+      Stage stage = createScanStage(template, partitions.subList(start, end));
       steps.add(
           new GatherOperator(
               template.getTypes(), () -> startProfiled(context, stage), retryPolicy));

@@ -1,22 +1,22 @@
 package io.yardmaster.query.lookup;
 
-import com.google.common.math.LongMath;
-import java.util.OptionalLong;
-import io.yardmaster.protocol.PlanNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
 import io.yardmaster.planner.plan.LogicalPlan.Project;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PlanShape;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +75,11 @@ public final class LookUpPlanner {
         }
       }
     }
-    if (plan instanceof LogicalPlan.Sort sort
-        && findTopRowsSource(sort) instanceof TopRowsSource source) {
+    TopRowsSource source = plan instanceof LogicalPlan.Sort sort ? findTopRowsSource(sort) : null;
+    if (source != null) {
       lines.add(
-          "LookUp with only the top rows of " + new LookUpSelector(image).listTableNames(source.input()));
+          "LookUp with only the top rows of "
+              + new LookUpSelector(image).listTableNames(source.input()));
     }
     if (!(plan instanceof LogicalPlan.Shared)) {
       plan.getInputs().forEach(input -> lines.addAll(describeLookUps(input, image)));

@@ -44,6 +44,10 @@ public record PartitionScan(
     return new PartitionScan(partition, buckets, remaining, impliedConjunctCount);
   }
 
+  public PartitionScan withBuckets(IntList otherBuckets) {
+    return new PartitionScan(partition, otherBuckets, conjuncts, impliedConjunctCount);
+  }
+
   public boolean hasEquality() {
     for (Expr conjunct : conjuncts) {
       if (conjunct instanceof Expr.Call call && call.function().equals("equal")) {

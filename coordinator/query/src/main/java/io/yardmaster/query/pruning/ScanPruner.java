@@ -1,11 +1,10 @@
 package io.yardmaster.query.pruning;
 
-import org.jspecify.annotations.Nullable;
-import io.yardmaster.engine.vector.Batch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -15,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the partitions and buckets of a table scan. Thread-safe. */
 public final class ScanPruner {

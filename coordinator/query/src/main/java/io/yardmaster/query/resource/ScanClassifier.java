@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * result cache answers is never sent, and so does not count.
  */
 final class ScanClassifier {
-  private static final long MAX_POINT_ROW_COUNT = 10_000;
+  static final long MAX_POINT_ROW_COUNT = 10_000;
 
   /** Scanning this many rows takes a node about 5 ms. */
   private static final long MAX_SMALL_TABLET_ROW_COUNT = 100_000;

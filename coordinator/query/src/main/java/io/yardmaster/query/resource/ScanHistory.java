@@ -36,6 +36,13 @@ public final class ScanHistory {
       this.access = access;
     }
 
+    /** Returns whether the stage seeks to so few rows that no cache entry would pay. */
+    public boolean isCheapSeek(List<PartitionScan> scans) {
+      return access == KeyAccess.SELECTIVE_SEEK
+          && rate.estimateScannedRowCount(PartitionScan.estimateRowCount(scans))
+              <= ScanClassifier.MAX_POINT_ROW_COUNT;
+    }
+
     /** Records a scan of {@code scans} that has ended. */
     void recordScan(List<PartitionScan> scans, ScanStatistics statistics) {
       if (statistics.nodeNanos() > 0) {

@@ -1,5 +1,6 @@
 package io.yardmaster.query.cache;
 
+import static io.yardmaster.query.testing.TestWarehouse.DAY;
 import static io.yardmaster.query.testing.TestWarehouse.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import io.yardmaster.query.testing.TestWarehouse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,6 +52,33 @@ class KeyPrunerTest {
     assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isEqualTo(PARTITION_COUNT - 1);
     assertThat(countPrunedPartitions(warehouse.getImage(), 43, 44, 1000))
         .isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  @Test
+  void readsOnlyTheTabletsThatHaveAKey() {
+    buildFilters();
+    fixture.nodes.takeExecuteRequests();
+
+    var _ = countPrunedPartitions(warehouse.getImage(), LongStream.range(72, 120).toArray());
+
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void returnsTheRowsOfARepeatedKeyOnceFromAListInSeveralParts() {
+    Table keyed =
+        warehouse.createTable(
+            "keyed", List.of(), TestWarehouse.createRanges(List.of()), List.of(DAY), 2);
+    warehouse.loadRandomRows(keyed, 50, new Random(1));
+    warehouse.setRowCountStatistics(10_000_000);
+    List<Expr> arguments = new ArrayList<>(List.of(Plans.createColumn(DAY)));
+    LongStream.range(0, 6000).forEach(day -> arguments.add(Plans.createConstant(day % 3000)));
+    LogicalPlan plan =
+        Plans.scanTable(keyed, Plans.createCall("in", arguments.toArray(Expr[]::new)));
+
+    assertThat(fixture.runQuery(plan))
+        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    assertThat(fixture.nodes.takeScannedTabletCount()).as("two parts for each bucket").isEqualTo(4);
   }
 
   @Test

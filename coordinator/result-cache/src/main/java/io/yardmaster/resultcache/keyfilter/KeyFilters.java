@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +87,7 @@ public final class KeyFilters {
   }
 
   private final CacheEnvironment environment;
+  private final Function<MetadataImage, ViewScanner> scannerFactory;
   private final KeyFilterMemory memory;
   private final Semaphore buildPermits = new Semaphore(MAX_RUNNING_BUILD_COUNT);
 
@@ -98,7 +101,9 @@ public final class KeyFilters {
           .<Long, Entry>removalListener((_, entry, _) -> requireNonNull(entry).remove())
           .build();
 
-  public KeyFilters(CacheEnvironment environment) {
+  public KeyFilters(
+      CacheEnvironment environment, Function<MetadataImage, ViewScanner> scannerFactory) {
+    this.scannerFactory = scannerFactory;
     this.environment = environment;
     this.memory = new KeyFilterMemory(environment.admission().getMemory(MemoryShare.RESULT_CACHE));
   }
@@ -115,11 +120,12 @@ public final class KeyFilters {
     }
 
     /**
-     * Returns true only if {@code partition} has none of the keys at its visible version.
+     * Returns a test of the keys, by their row indexes, that is false only for those that {@code
+     * partition} lacks at its visible version.
      *
-     * @param readCost of the query's read of the partition
+     * @param readCost of the query's read of the partition without a filter
      */
-    public boolean canSkip(Partition partition, long readCost) {
+    public IntPredicate testKeys(Partition partition, long readCost) {
       Entry entry = entriesByPartitionId.get(partition.id(), _ -> new Entry());
       PartitionKeyFilter filter = entry.filter;
       if (filter == null) {
@@ -127,13 +133,16 @@ public final class KeyFilters {
         if (entry.missedCost.addAndGet(readCost) >= buildCost) {
           tryStartBuild(entry, table, partition.id());
         }
-        return false;
-      }
-      if (filter.isClosed()) {
+      } else if (filter.isClosed()) {
         entry.clearFilter(filter);
-        return false;
+      } else if (filter.tryAdvanceTo(partition.visibleVersion())) {
+        return row -> {
+          boolean mayExist = filter.mightContain(hashes[row]);
+          filter.recordSaving(mayExist ? 0 : readCost / hashes.length);
+          return mayExist;
+        };
       }
-      return filter.excludesKeys(partition.visibleVersion(), hashes, readCost);
+      return _ -> true;
     }
   }
 
@@ -197,8 +206,7 @@ public final class KeyFilters {
     PlanNode node =
         PlanNode.newBuilder().setScan(PlanNode.Scan.newBuilder().addAllColumns(columns)).build();
     IntList buckets = IntList.of(Batch.createRowRange(0, partition.layout().getBucketCount()));
-    return environment
-        .scannerFactory()
+    return scannerFactory
         .apply(image)
         .startScan(
             new BuildPlan(List.of(node), List.copyOf(Lists.transform(columns, Column::getType))),

@@ -36,15 +36,6 @@ final class KeyHashSet {
     return BucketHash.getBuckets(keys, Integer.MAX_VALUE);
   }
 
-  boolean mightContainAny(int[] hashes) {
-    for (int hash : hashes) {
-      if (mightContain(hash)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns false if the memory is refused, after which the set lacks keys. */
   boolean tryAddKeys(Batch keys) {
     int previousHash = -1; // Scans return the rows of a key together.
@@ -76,7 +67,7 @@ final class KeyHashSet {
     return true;
   }
 
-  private boolean mightContain(Integer hash) {
+  boolean mightContain(Integer hash) {
     for (BloomFilter<Integer> filter : filters) {
       if (filter.mightContain(hash)) {
         return true;

@@ -75,23 +75,22 @@ final class PartitionKeyFilter {
     isAdding.set(false);
   }
 
-  /**
-   * Returns true only if no row at {@code version} has one of the keys. A filter that lags does not
-   * make the query wait.
-   *
-   * @param readCost what the query saves by that
-   */
-  boolean excludesKeys(long version, int[] hashes, long readCost) {
+  /** Returns whether the filter has all keys of {@code version}. It never waits for deltas. */
+  boolean tryAdvanceTo(long version) {
     if (version > lastVersion && !isClosed() && isAdding.compareAndSet(false, true)) {
       advance(version);
     }
-    if (version < firstVersion || version > lastVersion || keys.mightContainAny(hashes)) {
-      return false;
-    }
+    return version >= firstVersion && version <= lastVersion;
+  }
+
+  boolean mightContain(int hash) {
+    return keys.mightContain(hash);
+  }
+
+  void recordSaving(long cost) {
     if (credit.get() < maxCredit) {
-      credit.addAndGet(readCost);
+      credit.addAndGet(cost);
     }
-    return true;
   }
 
   boolean isClosed() {
@@ -118,8 +117,7 @@ final class PartitionKeyFilter {
 
   /** An empty {@code range} is a gap. */
   private void addDeltas(Optional<List<Delta>> range) {
-    if (range.isEmpty()
-        || credit.addAndGet(-countRows(range.get()) * costPerDeltaRow) < 0) {
+    if (range.isEmpty() || credit.addAndGet(-countRows(range.get()) * costPerDeltaRow) < 0) {
       close();
       return;
     }

@@ -171,6 +171,11 @@ final class BuildScheduler {
         buildExecutor);
   }
 
+  /** Returns a scanner of {@code image} whose scans queue behind those that queries wait for. */
+  ViewScanner createBackgroundScanner(MetadataImage image) {
+    return queue.createQueuedScanner(scannerFactory.apply(image), () -> 0);
+  }
+
   private void copyOrScan(
       List<CacheEntry.Claim> claims,
       Map<CacheEntry.Claim, CompletableFuture<EntryState>> copies,

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.store;
 
-import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -8,6 +7,7 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -73,7 +73,7 @@ public final class ResultCache {
     policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services);
-    keyFilters = new KeyFilters(environment);
+    keyFilters = new KeyFilters(environment, scheduler::createBackgroundScanner);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
     keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store));
   }
@@ -106,6 +106,8 @@ public final class ResultCache {
 
   public KeyedViewStore getKeyedViews() {
     return keyedViews;
+  }
+
   public KeyFilters getKeyFilters() {
     return keyFilters;
   }

@@ -18,6 +18,7 @@ class LookUpJoinQueryTest {
           "SELECT s.id, l.k, l.v FROM $db.small s JOIN %s l ON l.k <=> s.k WHERE s.tag = %d",
           "SELECT s.id, l.v FROM $db.small s LEFT JOIN %s l ON l.k = s.k AND l.v > s.id WHERE s.tag = %d",
           "SELECT s.id, sum(l.v) FROM %s l JOIN $db.small s ON l.k = s.k WHERE s.tag = %d GROUP BY 1",
+          "SELECT l.v FROM %s l JOIN $db.small s ON l.k = s.k WHERE s.tag <> %d ORDER BY 1 LIMIT 5",
           "SELECT k, v FROM %s l WHERE k IN (SELECT k FROM $db.small WHERE tag = %d)",
           "SELECT count(*) FROM %s l WHERE k NOT IN (SELECT k FROM $db.small WHERE tag = %d)",
           "SELECT id FROM $db.small s WHERE NOT EXISTS (SELECT 1 FROM %s l WHERE l.k = s.k) AND tag = %d");
