@@ -24,6 +24,7 @@ import io.yardmaster.resultcache.store.EntryState;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.store.ScanRate;
 import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.JoinLookup.PartitionStates;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
@@ -117,6 +118,37 @@ public final class CachedStage {
     return parts.size() == 1 ? parts.getFirst() : new UnionAllOperator(template.getTypes(), parts);
   }
 
+  /**
+   * Instead of {@link #openRows}: returns the states of all partitions, or null if one lacks them.
+   * It builds views as a query's miss does, but never scans for the query.
+   */
+  public @Nullable List<PartitionStates> readStates() {
+    try (reader) {
+      List<PartitionRead> pending = partitions;
+      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
+        pending = listMisses(awaitMaintainedViews(pending));
+      }
+      recordRequests();
+    }
+    return listMisses(partitions).isEmpty()
+        ? List.copyOf(
+            Lists.transform(
+                partitions,
+                partition ->
+                    new PartitionStates(
+                        partition.scan.partition().id(),
+                        partition.getLookup(),
+                        partition.getViewStates())))
+        : null;
+  }
+
+  /** Returns the rows that {@code computation} derives from states, and reserves their memory. */
+  public Batch computeRows(Function<WorkingMemory, Batch> computation) {
+    Batch rows = computeWithMemory(computation);
+    reserveRows(rows);
+    return rows;
+  }
+
   /** Returns the source of each partition, after {@link #openRows}. */
   public Multiset<PartitionSource> countSources() {
     return EnumMultiset.create(
@@ -127,17 +159,7 @@ public final class CachedStage {
   private void readMaintainedViews(StageViews stageViews, List<Operator> parts) {
     List<PartitionRead> pending = partitions;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
-      List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
-      boolean awaitsBuilds =
-          CacheReader.shouldAwaitBuilds(Lists.transform(misses, partition -> partition.tablets));
-      if (awaitsBuilds) {
-        exchangeHistory(misses);
-      }
-      handleMisses(misses, PartitionRead::listCandidateDefinitions, awaitsBuilds);
-
-      List<PartitionRead> found =
-          pending.stream().filter(partition -> partition.read != null).toList();
-      found.forEach(partition -> partition.awaitStates(resources.getControl()));
+      List<PartitionRead> found = awaitMaintainedViews(pending);
       if (tryConsumeStates(stageViews, parts)) {
         answers.clear();
         return;
@@ -145,6 +167,22 @@ public final class CachedStage {
       computeAnswers(found);
       pending = listMisses(found);
     }
+  }
+
+  /** Returns those of {@code pending} that had entries or builds to wait for. */
+  private List<PartitionRead> awaitMaintainedViews(List<PartitionRead> pending) {
+    List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
+    boolean awaitsBuilds =
+        CacheReader.shouldAwaitBuilds(Lists.transform(misses, partition -> partition.tablets));
+    if (awaitsBuilds) {
+      exchangeHistory(misses);
+    }
+    handleMisses(misses, PartitionRead::listCandidateDefinitions, awaitsBuilds);
+
+    List<PartitionRead> found =
+        pending.stream().filter(partition -> partition.read != null).toList();
+    found.forEach(partition -> partition.awaitStates(resources.getControl()));
+    return found;
   }
 
   private void readRemainingPartitions(List<Operator> parts) {

@@ -140,7 +140,7 @@ public final class FragmentTemplate implements Stage.PlanFactory {
           sources.add(
               new FragmentTemplate(exchange.input(), broadcastRows, partitionSelector)
                   .createStage(exchange.output()));
-      case PhysicalPlan.Gather _ ->
+      case PhysicalPlan.Gather _, PhysicalPlan.ViewJoin _ ->
           throw new IllegalArgumentException("A fragment cannot contain a Gather");
     }
     physicalNodes.add(node);

@@ -43,6 +43,7 @@ import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryMemory;
 import io.yardmaster.query.resource.QueryServices;
 import io.yardmaster.query.resource.ScanHistory;
+import io.yardmaster.resultcache.view.DerivedData;
 import io.yardmaster.rpc.StorageClient;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -105,6 +106,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 settings.get(QuerySettings.LARGE_ROW_COUNT)),
             cacheBytes == 0 ? null : cacheFactory.startCache(dispatcher),
             new LookUpCache(admission.getMemory(MemoryShare.RESULT_CACHE), meterRegistry),
+            new DerivedData(admission.getMemory(MemoryShare.RESULT_CACHE)),
             new ConstantTimes(eventLoop),
             meterRegistry.counter("yardmaster.query.restarts"));
   }
@@ -148,9 +150,15 @@ public final class DistributedQueryExecutor implements QueryExecutor {
   @Override
   public List<String> explain(LogicalPlan plan, MetadataImage image) {
     boolean isHeavy = PlanCost.estimate(plan, image.catalog()).isHeavy();
+    SizeFeedback feedback = new SizeFeedback();
+    if (!isHeavy) {
+      feedback.allowViewJoins();
+    }
+    PhysicalPlan physicalPlan =
+        services.createPhysicalPlan(plan, image, feedback, /* usesCache= */ true);
     List<String> lines =
         PlanPrinter.printPlan(
-            services.createPhysicalPlan(plan, image, new SizeFeedback(), /* usesCache= */ true),
+            physicalPlan,
             node ->
                 node instanceof PhysicalPlan.Gather gather
                     ? describeCacheMode(gather, isHeavy)
@@ -161,7 +169,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         Iterables.concat(
             lines,
             keyedSubplans.explainPlan(plan),
-            LookUpPlanner.describeLookUps(plan, image),
+            physicalPlan.hasViewJoin() ? List.of() : LookUpPlanner.describeLookUps(plan, image),
             IndexPlanner.describeSeeks(plan, image, services.pruner())));
   }
 
@@ -169,7 +177,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     FragmentTemplate template =
         new FragmentTemplate(
             gather.input(),
-            broadcast -> PlanNode.Values.newBuilder().addAllTypes(broadcast.getTypes()).build(),
+            PhysicalPlan.Broadcast::createEmptyRows,
             PhysicalPlan.TableScan::partitions);
     return CacheMode.selectMode(template, null, services.resultCache() != null, isHeavy)
         .describeMode();

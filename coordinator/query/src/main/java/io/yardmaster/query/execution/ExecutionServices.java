@@ -14,6 +14,7 @@ import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryServices;
 import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.resultcache.view.DerivedData;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ record ExecutionServices(
     QueryServices shared,
     @Nullable ResultCache resultCache,
     LookUpCache lookUpCache,
+    DerivedData derivedData,
     ConstantTimes constantTimes,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(

@@ -2,8 +2,10 @@ package io.yardmaster.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.PlanNodeOperator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -17,6 +19,7 @@ import io.yardmaster.resultcache.store.CacheReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,6 +44,7 @@ final class QueryAttempt implements AutoCloseable {
   private final Map<Integer, PhysicalPlan> sharedInputs = new HashMap<>();
 
   private final Map<Integer, SharedRows> sharedRows = new HashMap<>();
+  private final IdentityHashMap<PhysicalPlan.ViewJoin, Batch> joinedRows = new IdentityHashMap<>(2);
   private @Nullable Operator root;
 
   QueryAttempt(
@@ -126,7 +130,10 @@ final class QueryAttempt implements AutoCloseable {
     return batch;
   }
 
-  /** Broadcasts come first, because no plan can go on with one that is too large. */
+  /**
+   * Broadcasts come first, because no plan can go on with one that is too large. Nor can it without
+   * the views of a join.
+   */
   private void computeBroadcasts(PhysicalPlan node) {
     if (node instanceof PhysicalPlan.Operation(LogicalPlan.Shared shared, List<PhysicalPlan> inputs)
         && sharedInputs.putIfAbsent(shared.id(), inputs.getFirst()) != null) {
@@ -135,6 +142,8 @@ final class QueryAttempt implements AutoCloseable {
     node.getInputs().forEach(this::computeBroadcasts);
     if (node instanceof PhysicalPlan.Broadcast broadcast) {
       launcher.addBroadcast(broadcast, computeRows(broadcast));
+    } else if (node instanceof PhysicalPlan.ViewJoin join) {
+      joinedRows.put(join, launcher.joinViews(join));
     }
   }
 
@@ -175,6 +184,10 @@ final class QueryAttempt implements AutoCloseable {
                     .createOperator(operation.operator(), inputs, reservation);
             yield merge == null ? local : merge.wrapAggregate(local);
           }
+          case PhysicalPlan.ViewJoin join ->
+              new ValuesOperator(
+                  join.getTypes(),
+                  Iterators.singletonIterator(requireNonNull(joinedRows.get(join))));
           case PhysicalPlan.Gather gather ->
               new GatherOperator(
                   gather.getTypes(),

@@ -23,6 +23,7 @@ import io.yardmaster.query.dispatch.TabletReader;
 import io.yardmaster.query.keyed.KeyedSubplans;
 import io.yardmaster.query.lookup.IndexPlanner;
 import io.yardmaster.query.lookup.LookUpPlanner;
+import io.yardmaster.query.plan.DimensionFinder;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanShape;
@@ -64,6 +65,7 @@ final class RunningQuery implements QueryResult {
   private @Nullable Permit expressionPermit;
   private @Nullable QueryAttempt attempt;
   private boolean bypassesCache;
+  private boolean joinsViews;
 
   RunningQuery(
       ExecutionServices services, LogicalPlan plan, MetadataImage image, QueryOptions options) {
@@ -164,9 +166,11 @@ final class RunningQuery implements QueryResult {
     }
     LogicalPlan remainingPlan = indexes.rewritePlan(keyedSubplans.substituteAnswers(plan, control));
     try {
+if (!tryJoinViews(remainingPlan)) {
       runAttempts(
           lookUps.rewritePlan(remainingPlan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
       lookUps.recordSuccess();
+}
     } catch (LargeInputException _) {
       services.restartCounter().increment();
       runAttempts(remainingPlan, QueryAttempt::fillBuffer, _ -> false);
@@ -186,6 +190,22 @@ final class RunningQuery implements QueryResult {
       }
       return false;
     }
+  }
+
+  /** Runs the plan with a {@link PhysicalPlan.ViewJoin}, if it has one whose views are cached. */
+  private boolean tryJoinViews(LogicalPlan logicalPlan) {
+    joinsViews =
+        usesCache()
+            && !cost.isHeavy()
+            && new DimensionFinder(dispatchContext.image()).hasCandidate(logicalPlan);
+    try {
+      if (joinsViews) {
+        runAttempts(logicalPlan, QueryAttempt::fillBuffer, _ -> false);
+      }
+    } catch (MissingViewsException _) {
+      joinsViews = false;
+    }
+    return joinsViews;
   }
 
   /** Returns all rows of a join input, or null if the join must run as planned. */
@@ -218,12 +238,18 @@ final class RunningQuery implements QueryResult {
         services.planHistory().getExpectation(PlanShape.computeHash(logicalPlan));
     SizeFeedback feedback =
         SizeFeedback.fromLargeIndexes(logicalPlan, expectation.largeOperatorIndexes());
+    if (joinsViews) {
+      feedback.allowViewJoins();
+    }
     if (expectation.isLongComputation()) {
       control.markLongComputation();
     }
     while (true) {
       PhysicalPlan physicalPlan =
           services.createPhysicalPlan(logicalPlan, dispatchContext.image(), feedback, usesCache());
+      if (joinsViews && !physicalPlan.hasViewJoin()) {
+        throw new MissingViewsException();
+      }
       AttemptResources resources =
           new AttemptResources(
               services.shared(),

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.cache.CachedStage;
@@ -22,9 +24,12 @@ import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.query.resource.ScanHistory;
+import io.yardmaster.query.view.JoinedStages;
 import io.yardmaster.query.view.StageViews;
 import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import io.yardmaster.resultcache.store.CacheReader;
+import io.yardmaster.resultcache.view.DerivedData;
+import io.yardmaster.resultcache.view.JoinLookup.PartitionStates;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import io.yardmaster.resultcache.view.WorkingMemory;
@@ -45,6 +50,7 @@ final class StageLauncher {
   private final @Nullable Supplier<CacheReader> cacheReaders;
   private final @Nullable KeyFilters keyFilters;
   private final LookUpCache lookUpCache;
+  private final DerivedData derivedData;
   private final ConstantTimes constantTimes;
   private final boolean isHeavy;
   private final RetryPolicy retryPolicy;
@@ -56,6 +62,8 @@ final class StageLauncher {
   /** A stage of the plan, with its history and the counter of its rows. */
   private record StageContext(
       FragmentTemplate template, ScanHistory.@Nullable Profile history, GatheredBytes bytes) {}
+
+  private record CachedStates(CachedStage stage, @Nullable List<PartitionStates> states) {}
 
   StageLauncher(
       ExecutionServices services,
@@ -69,6 +77,7 @@ final class StageLauncher {
     this.keyFilters =
         cacheReaders == null ? null : requireNonNull(services.resultCache()).getKeyFilters();
     this.lookUpCache = services.lookUpCache();
+    this.derivedData = services.derivedData();
     this.constantTimes = services.constantTimes();
     this.isHeavy = isHeavy;
     this.retryPolicy = retryPolicy;
@@ -91,15 +100,7 @@ final class StageLauncher {
   Operator openStage(
       PhysicalPlan.Gather gather, GatheredBytes bytes, @Nullable StateMerge stateMerge) {
     Multiset<PartitionSource> sources = EnumMultiset.create(PartitionSource.class);
-    FragmentTemplate template =
-        new FragmentTemplate(
-            gather.input(),
-            broadcast -> requireNonNull(broadcastRows.get(broadcast)),
-            scan -> {
-              List<PartitionScan> selected = prunePartitions(scan, gather.input());
-              sources.add(PartitionSource.PRUNED, scan.partitions().size() - selected.size());
-              return selected;
-            });
+    FragmentTemplate template = createTemplate(gather, sources);
     CacheMode mode =
         CacheMode.selectMode(
             template,
@@ -141,10 +142,73 @@ final class StageLauncher {
     return rows;
   }
 
+  /**
+   * Returns the rows of {@code node}, all of whose broadcasts have been added.
+   *
+   * @throws MissingViewsException unless the cache has all views, or has built them meanwhile
+   */
+  Batch joinViews(PhysicalPlan.ViewJoin node) {
+    JoinedStages stages =
+        JoinedStages.analyze(node, broadcast -> requireNonNull(broadcastRows.get(broadcast)));
+    CachedStates facts = readStates(node.facts(), stages.facts());
+    // Also after a miss, so that the views of both stages recur, and are built, in the same run.
+    List<PartitionStates> dimensionStates =
+        readStates(node.dimension(), stages.dimension()).states();
+    List<PartitionStates> factStates = facts.states();
+    if (factStates == null || dimensionStates == null) {
+      throw new MissingViewsException();
+    }
+    try {
+      return facts
+          .stage()
+          .computeRows(
+              memory -> stages.computeRows(factStates, dimensionStates, derivedData, memory));
+    } catch (EngineException _) {
+      throw new MissingViewsException(); // Only the query's own scan decides whether it fails.
+    }
+  }
+
   static boolean isPreview(FragmentTemplate template) {
     return !template.hasExchange()
         && template.getPartitions().size() > 1
         && isUnorderedLimit(template.getRoot());
+  }
+
+  private FragmentTemplate createTemplate(
+      PhysicalPlan.Gather gather, Multiset<PartitionSource> sources) {
+    return new FragmentTemplate(
+        gather.input(),
+        broadcast -> requireNonNull(broadcastRows.get(broadcast)),
+        scan -> {
+          List<PartitionScan> selected = prunePartitions(scan, gather.input());
+          sources.add(PartitionSource.PRUNED, scan.partitions().size() - selected.size());
+          return selected;
+        });
+  }
+
+  /** Opens a stage of a join of views, and reads its states. */
+  private CachedStates readStates(PhysicalPlan.Gather gather, StageViews views) {
+    Multiset<PartitionSource> sources = EnumMultiset.create(PartitionSource.class);
+    FragmentTemplate template = createTemplate(gather, sources);
+    StageContext context =
+        new StageContext(
+            template, resources.getScanHistory().findProfile(template), new GatheredBytes(_ -> {}));
+    CachedStage stage =
+        new CachedStage(
+            requireNonNull(cacheReaders).get(),
+            template,
+            views,
+            ScanHistory.getRate(context.history()),
+            resources,
+            createCaller(context, null));
+    List<PartitionStates> states = stage.readStates();
+    sources.addAll(stage.countSources());
+    profile.addCacheUse(
+        gather,
+        () ->
+            new CacheMode.Incremental(views).describeMode()
+                + PartitionSource.formatCounts(sources));
+    return new CachedStates(stage, states);
   }
 
   private boolean hasVaryingTime(FragmentTemplate template, StageViews views) {

@@ -20,6 +20,7 @@ import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.PhysicalPlan.Operation;
 import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.query.view.JoinedStages;
 import io.yardmaster.query.view.WindowTotals;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,7 @@ public final class Fragmenter {
   public static final long MAX_DIMENSION_ROW_COUNT = 20_000;
 
   private final ScanPlanner scanPlanner;
+  private final DimensionFinder dimensionFinder;
   private final DistributionLimits limits;
   private final SizeFeedback feedback;
   private final int workerCount;
@@ -57,6 +59,7 @@ public final class Fragmenter {
       boolean usesViews) {
     this.usesViews = usesViews;
     this.scanPlanner = new ScanPlanner(image, pruner);
+    this.dimensionFinder = new DimensionFinder(image);
     this.limits = limits;
     this.feedback = feedback;
     this.workerCount = Math.min(limits.shuffleWidth(), image.nodes().size());
@@ -159,16 +162,54 @@ public final class Fragmenter {
     };
   }
 
+  /** Returns null unless {@code aggregate} is over a join with a large dimension. */
+  private @Nullable Subplan tryJoinViews(Aggregate aggregate) {
+    if (!usesViews
+        || !feedback.allowsViewJoins()
+        || !SplitAggregate.canCountValues(aggregate, /* includesFloats= */ false)) {
+      return null;
+    }
+    SplitAggregate split = SplitAggregate.split(aggregate);
+    DimensionJoin join = dimensionFinder.tryPlanJoin(split.partial());
+    if (join == null
+        || !(gatherPartialRows(join.facts()) instanceof PhysicalPlan.Gather facts)
+        || !(gatherPartialRows(join.dimension()) instanceof PhysicalPlan.Gather dimension)) {
+      return null;
+    }
+    PhysicalPlan.ViewJoin node = new PhysicalPlan.ViewJoin(join, facts, dimension);
+    if (!JoinedStages.analyze(node, PhysicalPlan.Broadcast::createEmptyRows).isIncremental()) {
+      return null;
+    }
+    Subplan joined = Subplan.onCoordinator(node);
+    return Iterables.any(aggregate.calls(), SplitAggregate::groupsByArguments)
+        ? addAggregate(joined, split.merge())
+        : joined;
+  }
+
+  /** Asks for a plan that keeps the rows on the nodes, since only their stage has views. */
+  private PhysicalPlan gatherPartialRows(Aggregate partial) {
+    return addAggregate(distribute(partial.input(), true), partial).gatherRows(null).plan();
+  }
+
   private Subplan distributeAggregate(Aggregate aggregate, boolean feedsLargeJoin) {
+    Subplan viewJoin = tryJoinViews(aggregate);
+    if (viewJoin != null) {
+      return viewJoin;
+    }
     boolean isLarge =
         feedback.isLarge(aggregate) || (feedsLargeJoin && !aggregate.groupColumns().isEmpty());
     EagerAggregation eager =
         isLarge ? null : EagerAggregation.tryRewrite(aggregate, this::findDimension);
     if (eager != null) {
       feedback.addEagerAggregation(aggregate);
-      Subplan facts =
-          addProject(distribute(eager.factProject().input(), false), eager.factProject());
-      return addAggregate(facts, eager.partial())
+      Subplan facts = tryJoinViews(eager.partial());
+      if (facts == null) {
+        facts =
+            addAggregate(
+                addProject(distribute(eager.factProject().input(), false), eager.factProject()),
+                eager.partial());
+      }
+      return facts
           .gatherRows(aggregate)
           .addOperator(eager.join(), createPhysicalPlan(eager.join().right()))
           .addOperator(eager.mergeProject())

@@ -1,11 +1,13 @@
 package io.yardmaster.query.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.pruning.PartitionScan;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,7 @@ public sealed interface PhysicalPlan {
       case Gather gather -> List.of(gather.input());
       case Broadcast broadcast -> List.of(broadcast.input());
       case Exchange exchange -> List.of(exchange.input());
+      case ViewJoin join -> List.of(join.facts(), join.dimension());
     };
   }
 
@@ -33,6 +36,7 @@ public sealed interface PhysicalPlan {
     return switch (this) {
       case Operation operation -> operation.operator().types();
       case TableScan scan -> scan.scan().types();
+      case ViewJoin join -> join.join().getTypes();
       case Gather _, Broadcast _, Exchange _ -> getInputs().getFirst().getTypes();
     };
   }
@@ -43,6 +47,10 @@ public sealed interface PhysicalPlan {
     for (PhysicalPlan input : getInputs()) {
       input.forEachNode(visitor);
     }
+  }
+
+  default boolean hasViewJoin() {
+    return this instanceof ViewJoin || Iterables.any(getInputs(), PhysicalPlan::hasViewJoin);
   }
 
   /** Returns what the scans at and below this node read. */
@@ -89,7 +97,18 @@ public sealed interface PhysicalPlan {
    * @param assumedSmall the operator to plan differently if the rows exceed {@code maxBytes}
    */
   record Broadcast(PhysicalPlan input, LogicalPlan assumedSmall, long maxBytes)
-      implements PhysicalPlan {}
+      implements PhysicalPlan {
+    /** Stands for the rows where a stage is only analyzed. */
+    public PlanNode.Values createEmptyRows() {
+      return PlanNode.Values.newBuilder().addAllTypes(getTypes()).build();
+    }
+  }
+
+  /**
+   * Computes an aggregate over a join from the views of two stages, which never run on the nodes.
+   * Without those views, the query needs another plan.
+   */
+  record ViewJoin(DimensionJoin join, Gather facts, Gather dimension) implements PhysicalPlan {}
 
   /** Moves rows directly between storage nodes. */
   record Exchange(PhysicalPlan input, Output output) implements PhysicalPlan {}

@@ -2,6 +2,7 @@ package io.yardmaster.query.plan;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Table;
@@ -48,6 +49,7 @@ public final class PlanPrinter {
         switch (node) {
           case PhysicalPlan.Operation operation -> describeOperator(operation.operator(), columns);
           case PhysicalPlan.TableScan scan -> describeScan(scan);
+          case PhysicalPlan.ViewJoin join -> describeViewJoin(join.join(), columns);
           case PhysicalPlan.Gather _ -> new Description("Gather from storage nodes", columns);
           case PhysicalPlan.Broadcast _ -> new Description("Broadcast from coordinator", columns);
           case PhysicalPlan.Exchange(var _, Output output) ->
@@ -59,6 +61,22 @@ public final class PlanPrinter {
         };
     lines.set(lineIndex, "  ".repeat(depth) + description.text() + annotator.apply(node));
     return description.columns();
+  }
+
+  private static Description describeViewJoin(DimensionJoin join, List<String> columns) {
+    int factWidth = join.facts().types().size();
+    List<String> outputs =
+        new ArrayList<>(columns.subList(factWidth + join.keyCount(), columns.size() - 1));
+    outputs.addAll(columns.subList(join.keyCount(), factWidth));
+    return new Description(
+        "ViewJoin "
+            + (join.unmatchedAttributes() == null ? "INNER" : "LEFT")
+            + formatField(
+                "keys",
+                SplitAggregate.listIndexes(join.keyCount()),
+                key -> columns.get(key) + " = " + columns.get(factWidth + key))
+            + formatField("columns", join.outputColumns(), outputs::get),
+        Lists.transform(join.outputColumns(), outputs::get));
   }
 
   private static Description describeScan(PhysicalPlan.TableScan scan) {

@@ -25,6 +25,7 @@ public final class SizeFeedback {
 
   private final List<LogicalPlan> eagerAggregates = new ArrayList<>();
   private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrites = new IdentityHashMap<>(2);
+  private boolean allowsViewJoins;
 
   /** Returns the feedback of an earlier plan of the same shape; see {@link #listLargeIndexes}. */
   public static SizeFeedback fromLargeIndexes(LogicalPlan plan, Set<Integer> largeIndexes) {
@@ -65,6 +66,15 @@ public final class SizeFeedback {
    */
   @Nullable LogicalPlan rewriteOnce(LogicalPlan operator, Supplier<@Nullable LogicalPlan> rewrite) {
     return rewrites.computeIfAbsent(operator, _ -> rewrite.get());
+  }
+
+  /** Assumes that the result cache has the views of each {@link PhysicalPlan.ViewJoin}. */
+  public void allowViewJoins() {
+    allowsViewJoins = true;
+  }
+
+  boolean allowsViewJoins() {
+    return allowsViewJoins;
   }
 
   void addEagerAggregation(LogicalPlan aggregate) {

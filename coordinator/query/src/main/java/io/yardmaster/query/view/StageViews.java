@@ -43,8 +43,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StageViews {
 
+  /** See {@link ViewPlanner#forAggregate}. */
+  private interface AggregatePlanning {
+    ViewPlanner createPlanner(
+        ViewInput input, List<Expr> groups, List<Measure> calls, boolean isAppendOnly);
+  }
+
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
-  private final boolean countsDistinctValues;
+  private final AggregatePlanning aggregatePlanning;
 
   /** From the lowest to the stage's root. Those that the views compute are removed. */
   private final Deque<PhysicalPlan.Operation> upperOperators = new ArrayDeque<>();
@@ -63,8 +69,8 @@ public final class StageViews {
 
   private StageViews(
       Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
-      boolean countsDistinctValues) {
-    this.countsDistinctValues = countsDistinctValues;
+      AggregatePlanning aggregatePlanning) {
+    this.aggregatePlanning = aggregatePlanning;
     this.broadcastRows = broadcastRows;
   }
 
@@ -78,10 +84,44 @@ public final class StageViews {
       PhysicalPlan stageRoot,
       Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
       LogicalPlan.@Nullable Aggregate consumer) {
-    StageViews views =
-        new StageViews(
-            broadcastRows,
-            consumer != null && Iterables.any(consumer.calls(), AggregateCall::distinct));
+    return analyzeStage(
+        stageRoot,
+        broadcastRows,
+        consumer != null && Iterables.any(consumer.calls(), AggregateCall::distinct)
+            ? StageViews::planDistinctValues
+            : ViewPlanner::forAggregate);
+  }
+
+  /** A change of the dimension retracts joined rows, also if the facts are only appended. */
+  static StageViews analyzeFacts(
+      PhysicalPlan stageRoot, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+    return analyzeStage(
+        stageRoot,
+        broadcastRows,
+        (input, groups, calls, _) ->
+            ViewPlanner.forAggregate(input, groups, calls, /* isAppendOnly= */ false));
+  }
+
+  static StageViews analyzeDimension(
+      PhysicalPlan stageRoot,
+      int keyCount,
+      Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+    return analyzeStage(
+        stageRoot,
+        broadcastRows,
+        (input, groups, _, _) -> ViewPlanner.forDimension(input, groups, keyCount));
+  }
+
+  private static ViewPlanner planDistinctValues(
+      ViewInput input, List<Expr> groups, List<Measure> calls, boolean isAppendOnly) {
+    return ViewPlanner.forAggregate(input, groups, calls, isAppendOnly, RangeOrder.BY_CARDINALITY);
+  }
+
+  private static StageViews analyzeStage(
+      PhysicalPlan stageRoot,
+      Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
+      AggregatePlanning aggregatePlanning) {
+    StageViews views = new StageViews(broadcastRows, aggregatePlanning);
     views.unsupportedReason = views.planStage(stageRoot);
     return views;
   }
@@ -115,8 +155,11 @@ public final class StageViews {
   /** Returns a time literal whose next value will need other views. */
   public Optional<Expr.Constant> findEmbeddedTime() {
     return EmbeddedTimes.findFirst(
-        requireNonNull(viewRoot),
-        /* includesProjections= */ !requireNonNull(planner).hasTimeCases());
+        requireNonNull(viewRoot), /* includesProjections= */ !hasTimeCases());
+  }
+
+  boolean hasTimeCases() {
+    return requireNonNull(planner).hasTimeCases();
   }
 
   public boolean hasUpperOperators() {
@@ -220,15 +263,11 @@ public final class StageViews {
     }
 
     answerTypes = aggregate.types();
+    AggregatePlanning planning =
+        distinctMerge == null ? aggregatePlanning : StageViews::planDistinctValues;
     planner =
-        ViewPlanner.forAggregate(
-            input,
-            input.selectOutputs(aggregate.groupColumns()),
-            calls,
-            isAppendOnly,
-            countsDistinctValues || distinctMerge != null
-                ? RangeOrder.BY_CARDINALITY
-                : RangeOrder.LAST);
+        planning.createPlanner(
+            input, input.selectOutputs(aggregate.groupColumns()), calls, isAppendOnly);
     return null;
   }
 

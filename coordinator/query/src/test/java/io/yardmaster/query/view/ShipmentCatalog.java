@@ -40,10 +40,14 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** A session with the tables {@code shipments} and {@code hubs}, each of one partition. */
+/**
+ * A session with the tables {@code shipments}, {@code owners} and {@code hubs}, each of one
+ * partition.
+ */
 final class ShipmentCatalog implements PlanningContext {
   static final long SHIPMENTS_ID = 1;
   static final long HUBS_ID = 2;
+  static final long OWNERS_ID = 3;
   static final ImmutableMap<String, DataType> SHIPMENT_COLUMNS =
       ImmutableMap.of(
           "id", Types.BIGINT,
@@ -68,6 +72,8 @@ final class ShipmentCatalog implements PlanningContext {
             .withTable(
                 createTable(SHIPMENTS_ID, "shipments", keyModel, SHIPMENT_COLUMNS, isNullable))
             .withTable(
+                createTable(OWNERS_ID, "owners", KeyModel.UNIQUE, SHIPMENT_COLUMNS, isNullable))
+            .withTable(
                 createTable(
                     HUBS_ID,
                     "hubs",
@@ -81,11 +87,13 @@ final class ShipmentCatalog implements PlanningContext {
   }
 
   PhysicalPlan distributePlan(LogicalPlan plan) {
+    SizeFeedback feedback = new SizeFeedback();
+    feedback.allowViewJoins();
     return new Fragmenter(
             getImage(),
             new ScanPruner(),
             new DistributionLimits(4, 1 << 20),
-            new SizeFeedback(),
+            feedback,
             /* usesViews= */ true)
         .createPhysicalPlan(plan);
   }
@@ -137,7 +145,12 @@ final class ShipmentCatalog implements PlanningContext {
   @Override
   public CatalogRelation resolveRelation(String database, String name, boolean insideView) {
     return new CatalogRelation.StoredTable(
-        catalog.getTable(name.equals("hubs") ? HUBS_ID : SHIPMENTS_ID));
+        catalog.getTable(
+            switch (name) {
+              case "hubs" -> HUBS_ID;
+              case "owners" -> OWNERS_ID;
+              default -> SHIPMENTS_ID;
+            }));
   }
 
   /** The first column is the key, by which the table is also distributed. */
@@ -163,7 +176,8 @@ final class ShipmentCatalog implements PlanningContext {
             .toList();
     PartitionDefinition bounds = PartitionDefinition.getDefaultInstance();
     PartitionStatistics statistics =
-        PartitionStatistics.ofRowCount(id == HUBS_ID ? 100 : 10_000_000);
+        PartitionStatistics.ofRowCount(
+            id == HUBS_ID ? 100 : id == OWNERS_ID ? 500_000 : 10_000_000);
     partitions =
         partitions.plus(
             id,

@@ -7,6 +7,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.common.Settings;
 import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.operator.FilterOperator;
 import io.yardmaster.engine.operator.MemoryPool;
@@ -28,10 +32,13 @@ import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.testing.ManualEventLoop;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.Compaction;
+import io.yardmaster.resultcache.view.DerivedData;
+import io.yardmaster.resultcache.view.JoinLookup.PartitionStates;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewBuilder;
 import io.yardmaster.resultcache.view.ViewDefinition;
@@ -68,6 +75,12 @@ final class ViewFixture {
   private final Supplier<List<Iterable<Batch>>> tablets;
   private final Map<HashCode, ViewState> states = new LinkedHashMap<>();
   private final List<AnsweredLookup> recentLookups = new ArrayList<>();
+  private final DerivedData derivedData =
+      new DerivedData(
+          new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), new ManualEventLoop())
+              .getMemory(MemoryShare.RESULT_CACHE));
+  private @Nullable ViewFixture owners;
+  private long joinWorkingBytes;
   private boolean repeatsOnePlan;
   private int scanCount;
 
@@ -90,6 +103,17 @@ final class ViewFixture {
   /** Also checks {@link StateAggregator}. The later plans must differ only in literals. */
   void expectOnePlan() {
     repeatsOnePlan = true;
+  }
+
+  void setOwners(ViewFixture fixture) {
+    owners = fixture;
+  }
+
+  /** Returns the working memory that joins of views have reserved since the last call. */
+  long takeJoinWorkingBytes() {
+    long byteCount = joinWorkingBytes;
+    joinWorkingBytes = 0;
+    return byteCount;
   }
 
   int getScanCount() {
@@ -182,7 +206,11 @@ final class ViewFixture {
         new TabletSource(
                 scan.tableId() == ShipmentCatalog.HUBS_ID
                     ? List.of(HUBS)
-                    : Iterables.concat(tablets.get()))
+                    : Iterables.concat(
+                        (scan.tableId() == ShipmentCatalog.OWNERS_ID
+                                ? requireNonNull(owners)
+                                : this)
+                            .tablets.get()))
             .readColumns(scan.columns());
     return scan.predicate() == null
         ? rows
@@ -196,6 +224,9 @@ final class ViewFixture {
           .as("table that is read without a view")
           .isEqualTo(ShipmentCatalog.HUBS_ID);
       return createReferenceOperator(scan.scan());
+    }
+    if (node instanceof PhysicalPlan.ViewJoin join) {
+      return wrapRows(node.getTypes(), joinViews(join, candidateIndex));
     }
     StageViews stage = findViews(node);
     if (stage != null) {
@@ -258,16 +289,31 @@ final class ViewFixture {
         || node.listPartitionScans().getFirst().partition().id() == ShipmentCatalog.HUBS_ID) {
       return null;
     }
-    StageViews stage =
-        StageViews.analyze(
-            gather.input(),
-            broadcast ->
-                PlanNode.Values.newBuilder()
-                    .addAllTypes(broadcast.getTypes())
-                    .addBatches(BatchCodec.encode(readAllRows(createOperator(broadcast, 0))))
-                    .build());
+    StageViews stage = StageViews.analyze(gather.input(), this::computeBroadcast);
     assertThat(stage.getUnsupportedReason()).isNull();
     return stage;
+  }
+
+  private PlanNode.Values computeBroadcast(PhysicalPlan.Broadcast broadcast) {
+    return PlanNode.Values.newBuilder()
+        .addAllTypes(broadcast.getTypes())
+        .addBatches(BatchCodec.encode(readAllRows(createOperator(broadcast, 0))))
+        .build();
+  }
+
+  private Batch joinViews(PhysicalPlan.ViewJoin join, int candidateIndex) {
+    JoinedStages stages = JoinedStages.analyze(join, this::computeBroadcast);
+    ViewLookup facts = listCandidates(join.facts(), stages.facts(), candidateIndex).getFirst();
+    ViewLookup dimension = listCandidates(join.dimension(), stages.dimension(), 0).getFirst();
+    return stages.computeRows(
+        List.of(new PartitionStates(ShipmentCatalog.SHIPMENTS_ID, facts, findStates(facts))),
+        List.of(
+            new PartitionStates(
+                ShipmentCatalog.OWNERS_ID,
+                dimension,
+                requireNonNull(owners).findStates(dimension))),
+        derivedData,
+        byteCount -> joinWorkingBytes += byteCount);
   }
 
   private static List<ViewLookup> listCandidates(

@@ -63,7 +63,7 @@ class ViewPropertyTest {
       """;
 
   /** {n} is a number below n; {from} and {to} are Unix times; {start} and {end} are DATETIMEs. */
-  private static final String FILTERS =
+  static final String FILTERS =
       """
       TRUE
       hub = {5}
@@ -138,7 +138,7 @@ class ViewPropertyTest {
         .allMatch(state -> state.isConsistentWith(views.buildState(state.getDefinition())));
   }
 
-  private static String drawLiterals(String template, LocalDateTime now, RandomGenerator random) {
+  static String drawLiterals(String template, LocalDateTime now, RandomGenerator random) {
     ChronoUnit precision =
         List.of(ChronoUnit.MICROS, ChronoUnit.MINUTES, ChronoUnit.HOURS).get(random.nextInt(3));
     LocalDateTime end = now.minusSeconds(random.nextInt(600)).truncatedTo(precision);

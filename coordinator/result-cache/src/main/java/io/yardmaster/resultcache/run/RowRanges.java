@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.run;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
 
 /** Half-open, non-empty ranges of the rows of a {@link SortedRun}. */
 public final class RowRanges {
@@ -57,6 +58,29 @@ public final class RowRanges {
       rows.addRows(start, start + Math.min(maxRowCount, getEnd(index) - start));
     }
     return rows;
+  }
+
+  /**
+   * Passes all rows to {@code action}, each as a range of its own, at most {@code maxRowCount} at a
+   * time.
+   */
+  public void forEachChunk(int maxRowCount, Consumer<RowRanges> action) {
+    RowRanges chunk = new RowRanges();
+    for (int index = 0; index < size(); index++) {
+      int start = getStart(index);
+      while (start < getEnd(index)) {
+        int end = Math.min(getEnd(index), start + maxRowCount - chunk.size());
+        chunk.addRows(start, end);
+        start = end;
+        if (chunk.size() == maxRowCount) {
+          action.accept(chunk);
+          chunk = new RowRanges();
+        }
+      }
+    }
+    if (chunk.size() > 0) {
+      action.accept(chunk);
+    }
   }
 
   int[] copyStarts() {

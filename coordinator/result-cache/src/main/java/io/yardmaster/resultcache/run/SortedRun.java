@@ -35,6 +35,7 @@ public final class SortedRun {
 
   private static final int WORKING_COPIES_PER_STRING = 3;
 
+  private final Object identity = new Object();
   private final int rowCount;
 
   /** The length of the strings of all rows, which the dictionaries store only once. */
@@ -137,6 +138,11 @@ public final class SortedRun {
     Arrays.stream(sortOrder).forEach(output::writeInt);
     keys.forEach(key -> key.writeTo(output));
     values.forEach(value -> value.writeTo(output));
+  }
+
+  /** Returns an object that equals no other run's, and does not keep this run in memory. */
+  public Object getIdentity() {
+    return identity;
   }
 
   public int getRowCount() {

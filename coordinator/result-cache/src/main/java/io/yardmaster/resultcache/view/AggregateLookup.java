@@ -4,8 +4,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +29,8 @@ final class AggregateLookup implements ViewLookup {
   /** Bounds the working memory of a rollup of several partitions, at about 100 bytes a range. */
   private static final int MAX_COMBINED_RANGE_COUNT = 250_000;
 
+  private final RowSource source;
+  private final List<FilterSplit> filters;
   private final List<Expr> groups;
   private final List<Measure> calls;
   private final MeasureReader measureReader;
@@ -43,6 +49,8 @@ final class AggregateLookup implements ViewLookup {
       boolean isAppendOnly,
       RangeOrder order) {
 
+    this.source = source;
+    this.filters = filters;
     this.groups = groups;
     this.calls = calls;
     Set<Measure> measures = new LinkedHashSet<>();
@@ -77,6 +85,37 @@ final class AggregateLookup implements ViewLookup {
   @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     return computeRollup(List.of(this), List.of(states), groups.size(), memory);
+  }
+
+  /**
+   * Returns a lookup for the rows of this one's views, after {@code newGroups} have replaced the
+   * first {@code replacedCount} groups. They refer to columns from {@link #getSourceWidth} on. Its
+   * readers correspond to this one's, and its views cannot be scanned.
+   */
+  AggregateLookup replaceGroups(int replacedCount, List<Expr> newGroups) {
+    List<Column> columns = new ArrayList<>();
+    for (DataType type : Types.concat(source.types(), Expr.getTypes(newGroups))) {
+      columns.add(Column.newBuilder().setType(type).build());
+    }
+    return new AggregateLookup(
+        new RowSource(columns),
+        Lists.transform(filters, filter -> new FilterSplit(List.of(), filter.pulledUpConjuncts())),
+        Expressions.concatLists(newGroups, groups.subList(replacedCount, groups.size())),
+        calls,
+        /* isAppendOnly= */ false,
+        RangeOrder.LAST);
+  }
+
+  int getSourceWidth() {
+    return source.types().size();
+  }
+
+  List<ViewReader> getReaders() {
+    return readers;
+  }
+
+  List<Expr> getGroups() {
+    return groups;
   }
 
   int getGroupCount() {
@@ -125,7 +164,30 @@ final class AggregateLookup implements ViewLookup {
         rangeCount += selection.ranges().size();
       }
     }
-    Batch rows = measureReader.mergeMeasures(selections, groupCount, memory);
+    return finishRollup(
+        lookups,
+        states,
+        measureReader.mergeMeasures(selections, groupCount, memory),
+        groupCount,
+        memory);
+  }
+
+  /** Like {@link #computeRollup} by all groups, for calls without an extremum, and of any size. */
+  Batch computeSums(
+      List<AggregateLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {
+    List<RunSelection> selections =
+        ViewRead.selectRows(listReads(0, lookups, states), groups.size());
+    Batch rows = measureReader.mergeMeasures(selections, groups.size(), memory);
+    return ((Answer.Rows) finishRollup(lookups, states, rows, groups.size(), memory)).rows();
+  }
+
+  /** {@code rows} are the merged rows of the first views. */
+  private Answer finishRollup(
+      List<AggregateLookup> lookups,
+      List<List<ViewState>> states,
+      Batch rows,
+      int groupCount,
+      WorkingMemory memory) {
     Batch groupRows = rows.selectColumns(RowLayout.listIndexes(0, groupCount));
     Map<Measure, Vector> otherResults = new HashMap<>();
     for (int index = 0; index < floatSums.size(); index++) {

@@ -19,12 +19,15 @@ import io.yardmaster.resultcache.run.KeyNumbering;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Rows of keys followed by partial results of {@code measures}, and how to combine them. The first
  * measure is {@link Measure#ROW_COUNT}, and each extremum's key measure is among them.
  */
 record RowLayout(List<DataType> types, List<Measure> measures) {
+  private static final DataType BIGINT_AS_DECIMAL = Types.createDecimal(19, 0);
+
   static RowLayout create(List<Expr> keys, List<Measure> measures) {
     return new RowLayout(
         Types.concat(Expr.getTypes(keys), Lists.transform(measures, Measure::getResultType)),
@@ -93,18 +96,28 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
 
   /** Returns the rows that cancel {@code rows}. All measures must be invertible. */
   Batch negateRows(Batch rows) {
-    return Batch.createLazy(
-        rows.getRowCount(),
-        types.size(),
-        column -> {
-          if (column < getKeyCount()) {
-            return rows.getColumn(column);
-          }
-          Expr value = new Expr.ColumnReference(column, types.get(column));
-          return InterruptibleFunctions.COMPILER
-              .compile(new Expr.Call("negate", value.type(), List.of(value)), types)
-              .evaluate(rows);
-        });
+    return mapMeasures(rows, types, value -> new Expr.Call("negate", value.type(), List.of(value)));
+  }
+
+  /**
+   * Returns each row as if it occurred as often as {@code factors} says. See {@link #negateRows}.
+   */
+  Batch multiplyRows(Batch rows, Vector factors) {
+    List<DataType> inputTypes = Types.concat(types, List.of(Types.BIGINT));
+    Batch input = rows.appendColumns(Batch.of(rows.getRowCount(), factors));
+    Expr integerFactor = new Expr.ColumnReference(types.size(), Types.BIGINT);
+    return mapMeasures(
+        input,
+        inputTypes,
+        value ->
+            new Expr.Call(
+                "multiply",
+                value.type(),
+                List.of(
+                    value,
+                    Types.isDecimal(value.type())
+                        ? integerFactor.castTo(BIGINT_AS_DECIMAL)
+                        : integerFactor)));
   }
 
   /**
@@ -123,6 +136,21 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
               ? replaceNullsWithZero(values)
               : values;
         });
+  }
+
+  /** {@code rows} have the columns of this layout, and may have more. */
+  private Batch mapMeasures(Batch rows, List<DataType> rowTypes, UnaryOperator<Expr> mapping) {
+    return Batch.createLazy(
+        rows.getRowCount(),
+        types.size(),
+        column ->
+            column < getKeyCount()
+                ? rows.getColumn(column)
+                : InterruptibleFunctions.COMPILER
+                    .compile(
+                        mapping.apply(new Expr.ColumnReference(column, types.get(column))),
+                        rowTypes)
+                    .evaluate(rows));
   }
 
   private List<Aggregator.AggregateCall> createMergeCalls() {

@@ -52,7 +52,14 @@ public final class ViewPlanner {
   /** Several only for {@link TimeCases}. */
   private final List<Branch> branches;
 
-  private ViewPlanner(ViewInput input, @Nullable Expr firstSortKey, List<Branch> branches) {
+  private final boolean pullsUpConjuncts;
+
+  private ViewPlanner(
+      ViewInput input,
+      @Nullable Expr firstSortKey,
+      List<Branch> branches,
+      boolean pullsUpConjuncts) {
+    this.pullsUpConjuncts = pullsUpConjuncts;
     this.input = input;
     this.firstSortKey = firstSortKey;
     this.branches = branches;
@@ -89,7 +96,20 @@ public final class ViewPlanner {
                       isAppendOnly,
                       order)));
     }
-    return new ViewPlanner(input, null, branches);
+    return new ViewPlanner(input, null, branches, /* pullsUpConjuncts= */ true);
+  }
+
+  /**
+   * Plans the dimension of a {@link JoinLookup}, whose {@code columns} start with {@code keyCount}
+   * join keys. It has one candidate, which answers with the count of each distinct row.
+   */
+  public static ViewPlanner forDimension(ViewInput input, List<Expr> columns, int keyCount) {
+    LookupFactory factory =
+        (filters, _) ->
+            new DimensionLookup(
+                input.getSource(), filters.getFirst().viewConjuncts(), columns, keyCount);
+    return new ViewPlanner(
+        input, null, List.of(new Branch(List.of(), factory)), /* pullsUpConjuncts= */ false);
   }
 
   /**
@@ -104,7 +124,8 @@ public final class ViewPlanner {
         List.of(
             new Branch(
                 List.of(),
-                (filters, bounds) -> new TopRowsLookup(input, filters, sortKeys, limit, bounds))));
+                (filters, bounds) -> new TopRowsLookup(input, filters, sortKeys, limit, bounds))),
+        /* pullsUpConjuncts= */ true);
   }
 
   /** Returns whether the groups and calls had times from a clock, which the views do not have. */
@@ -120,6 +141,12 @@ public final class ViewPlanner {
    */
   public List<ViewLookup> listCandidates(List<Expr> fixedConjuncts, List<Expr> otherConjuncts) {
     List<Expr> conjuncts = Expressions.concatLists(otherConjuncts, input.getConjuncts());
+    if (!pullsUpConjuncts) {
+      return listCandidates(
+          Expressions.concatLists(fixedConjuncts, conjuncts),
+          List.of(),
+          branches.getFirst().factory());
+    }
     List<List<ViewLookup>> candidatesByBranch = new ArrayList<>();
     for (Branch branch : branches) {
       if (!TimeCases.isExcluded(branch.conjuncts(), conjuncts)) {

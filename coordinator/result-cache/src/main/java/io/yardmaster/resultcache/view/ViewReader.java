@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Defines the view for a grouping under a {@link FilterSplit}, and selects rows of its states. */
 final class ViewReader {
   private final ViewDefinition view;
+  private final List<Expr> keys;
   private final List<KeyComparison> comparisons = new ArrayList<>();
 
   /** The pulled-up conjuncts that are not comparisons with literals, over the view's rows. */
@@ -51,7 +52,7 @@ final class ViewReader {
       }
     }
     leadingKeys.addAll(operands);
-    List<Expr> keys = ExpressionOrder.sortDistinct(leadingKeys);
+    keys = ExpressionOrder.sortDistinct(leadingKeys);
     int leadingKeyCount = keys.size();
     rangeKeys.removeAll(keys);
     keys.addAll(ExpressionOrder.sortDistinct(rangeKeys));
@@ -109,6 +110,11 @@ final class ViewReader {
     return view;
   }
 
+  /** Returns the view's keys, as expressions over the query's source. */
+  List<Expr> getKeys() {
+    return keys;
+  }
+
   List<Integer> getGroupKeys() {
     return groupKeys;
   }
@@ -117,9 +123,9 @@ final class ViewReader {
     return residualFilter != null;
   }
 
-  /** Returns whether the selected rows of one run all differ in {@code keys}. */
-  boolean isUniqueBy(List<Integer> keys) {
-    BitSet fixedKeys = toBitSet(keys);
+  /** Returns whether the selected rows of one run all differ in {@code keyIndexes}. */
+  boolean isUniqueBy(List<Integer> keyIndexes) {
+    BitSet fixedKeys = toBitSet(keyIndexes);
     for (KeyComparison comparison : comparisons) {
       if (comparison.kind() == KeyComparison.Kind.EQUAL && comparison.literals().size() == 1) {
         fixedKeys.set(comparison.keyIndex());
@@ -129,10 +135,11 @@ final class ViewReader {
   }
 
   /**
-   * Returns the rows that satisfy the comparisons, as ranges in which {@code keys} are constant.
+   * Returns the rows that satisfy the comparisons, as ranges in which {@code keyIndexes} are
+   * constant.
    */
-  RowRanges findRanges(SortedRun run, List<Integer> keys) {
-    return run.findRanges(comparisons, toBitSet(keys));
+  RowRanges findRanges(SortedRun run, List<Integer> keyIndexes) {
+    return run.findRanges(comparisons, toBitSet(keyIndexes));
   }
 
   /** Applies the pulled-up conjuncts that {@link #findRanges} does not. */

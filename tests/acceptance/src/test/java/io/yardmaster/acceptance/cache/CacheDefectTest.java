@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.cache;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.acceptance.cache.DefectiveDeltaSource.Defect;
@@ -97,7 +98,22 @@ class CacheDefectTest {
     System.out.printf("seed=%d defect=%s %s%n", SEED, defect, counters);
   }
 
-  private static void runRounds(
+  @Test
+void comparisonWithScansFindsADroppedChangeOfADimension() {
+GeneratedWorkload workload = new GeneratedWorkload(SEED, testCluster.getCluster().getCoordinators(), Panel.Kind.DIMENSION_JOIN, PANELS_PER_TABLE); workload.addTables();
+runRounds(workload, 3, new AnswerComparer.Counters());
+
+currentDefect.set(Defect.DROPPED);
+
+assertThatThrownBy(() -> {
+for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+workload.writeLargeDimensions();
+workload.compareAnswers(QUERIES_PER_ROUND, new AnswerComparer.Counters());
+}
+}).hasMessageContaining("The cached answer differs from a scan");
+}
+
+private static void runRounds(
       GeneratedWorkload workload, int roundCount, AnswerComparer.Counters counters) {
     for (int round = 0; round < roundCount; round++) {
       workload.writeTables(testCluster.getCluster().getCoordinators());

@@ -31,7 +31,7 @@ final class GeneratedWorkload {
   private final List<GeneratedTable> tables = new ArrayList<>();
   private final List<Panel> panels = new ArrayList<>();
 
-  /** Creates the database and its dimension table. */
+  /** Creates the database and its dimension tables. */
   GeneratedWorkload(
       long seed, List<Member> coordinators, Panel.Kind panelKind, int panelsPerTable) {
     this.panelKind = panelKind;
@@ -44,6 +44,7 @@ final class GeneratedWorkload {
             .formatted(DATABASE));
     executeSql(
         "INSERT INTO %s.regions VALUES (0, 0), (1, 1), (2, 1), (3, NULL)".formatted(DATABASE));
+createDimensionWriter(coordinators).createTables();
   }
 
   /** Creates and loads one more table of each model, and generates its panels. */
@@ -73,7 +74,16 @@ final class GeneratedWorkload {
   /** Applies {@code ddl} to one of {@code candidates}. */
   void applyDdl(Ddl ddl, List<GeneratedTable> candidates) {
     createWriter(chooseFrom(candidates), coordinators).applyDdl(ddl);
-  }
+if (ddl.replacesPartitions()) {
+createDimensionWriter(coordinators).applyDdl();
+}
+}
+
+
+
+void writeLargeDimensions() {
+createDimensionWriter(coordinators).writeTables();
+}
 
   void writeDimensionTable() {
     executeSql(
@@ -92,6 +102,7 @@ final class GeneratedWorkload {
       TableWriter loader = createWriter(table, runningCoordinators);
       tasks.add(() -> loader.applyWrite(Write.LOAD));
     }
+tasks.add(createDimensionWriter(runningCoordinators)::writeTables);
     runConcurrently(tasks);
   }
 
@@ -155,7 +166,11 @@ final class GeneratedWorkload {
     return new TableWriter(table, chooseFrom(runningCoordinators).client(), random.split());
   }
 
-  private void executeSql(String sql) {
+  private LargeDimensions createDimensionWriter(List<Member> runningCoordinators) {
+return new LargeDimensions(chooseFrom(runningCoordinators).client(), random.split());
+}
+
+private void executeSql(String sql) {
     coordinators.getFirst().client().executeSql(sql);
   }
 

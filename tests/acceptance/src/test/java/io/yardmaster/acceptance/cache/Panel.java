@@ -26,7 +26,7 @@ record Panel(String template) {
               .withKeyValueSeparator(" := ")
               .split(
                   """
-                  query := {grouped}|{grouped}|{grouped}|{top}|{top}|{joined}|SELECT {measures} FROM {input}
+                  query := {grouped}|{grouped}|{grouped}|{top}|{top}|{joined}|{owned}|SELECT {measures} FROM {input}
                   input := #table t WHERE {filter}|#table t WHERE {filter} AND {filter}|#table t WHERE {window}|#table t WHERE {window} AND {filter}
                   grouped := SELECT {group}, {measures} FROM {input} GROUP BY 1\
                   |SELECT {group}, {group}, {measure} FROM {input} GROUP BY 1, 2\
@@ -40,6 +40,13 @@ record Panel(String template) {
                   |SELECT seen, {column} FROM #table t WHERE seen {operator} '?seen' AND {filter} ORDER BY 1 {direction}, 2 LIMIT {limit}
                   joined := SELECT region, {measures} FROM #table t {join} #regions r ON hub = hub_id WHERE {filter} GROUP BY 1\
                   |SELECT {measures} FROM {input} AND hub {in} (SELECT hub_id FROM #regions WHERE region > 0)
+                  owned := SELECT {attribute}, {sums} FROM #table t {join} #owners o ON weight = owner_id WHERE {window} GROUP BY 1\
+                  |SELECT {attribute}, {group}, {sums} FROM #table t {join} #owners o ON weight = owner_id AND tier <> 1 WHERE {filter} GROUP BY 1, 2\
+                  |SELECT owner_id, segment, count(*) FROM #table t JOIN #owners o ON weight DIV 2 = owner_id WHERE {filter} GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 5\
+                  |SELECT region, {attribute}, {sums} FROM #table t {join} #owners o ON weight = owner_id JOIN #regions r ON hub = hub_id GROUP BY 1, 2\
+                  |SELECT {sums} FROM {input} AND weight IN (SELECT owner_id FROM #owners WHERE tier > 0)
+                  attribute := segment|tier|ifnull(segment, 'none')|owner_id IS NULL
+                  sums := count(*), sum({number})|avg({number}), sum(ratio)|count({column})|count(DISTINCT hub)
                   join := JOIN|LEFT JOIN
                   in := IN|NOT IN
                   limit := 1|5|20|3 OFFSET 4
@@ -91,8 +98,10 @@ record Panel(String template) {
                   """));
 
   enum Kind {
-    /** Reads one table, and possibly the small dimension. */
+    /** Reads one table, and possibly a dimension. */
     SINGLE_TABLE("query"),
+/** Joins one of the {@link LargeDimensions}. */
+DIMENSION_JOIN("owned"),
     /** Joins or groups by {@code id}. The coordinators need a minimum of 0 rows for keyed views. */
     KEYED("keyed");
 
@@ -107,7 +116,7 @@ record Panel(String template) {
       Kind kind, GeneratedTable table, GeneratedTable otherTable, RandomGenerator random) {
     return new Panel(
         expandRule(kind.rule, random)
-            .replace("#other", otherTable.getQualifiedName())
+            .replace("#owners", LargeDimensions.chooseTable(random)).replace("#other", otherTable.getQualifiedName())
             .replace("#table", table.getQualifiedName())
             .replace("#regions", GeneratedTable.DATABASE + ".regions"));
   }
