@@ -156,11 +156,12 @@ final class ViewFixture {
   /** Runs one fragment for each tablet, of which every fifth streams its rows. */
   ViewState buildState(ViewDefinition view) {
     ViewBuilder builder = view.createBuilder();
-    for (Iterable<Batch> tablet : tablets.get()) {
+    List<Iterable<Batch>> tabletRows = tablets.get();
+    for (Iterable<Batch> tablet : tabletRows) {
       BuildPlan build =
           ++fragmentCount % 5 == 0
               ? view.createStreamingPlan()
-              : new BuildPlan(view.getBuildPlan(), view.getBuildTypes());
+              : new BuildPlan(view.getBuildPlan(tabletRows.size()), view.getBuildTypes());
       Plan plan =
           Plan.newBuilder()
               .addAllNodes(build.nodes())

@@ -111,8 +111,11 @@ final class ViewScan {
     meter.addScan(sumScanCosts(partitions));
     partitions.forEach(
         tablets -> builders.put(tablets.partition().id(), definition.createBuilder()));
-    if (partitions.size() == 1 && definition instanceof MaintainedDefinition) {
+    if (partitions.size() == 1 && definition instanceof MaintainedDefinition(ViewDefinition view)) {
       partitions.getFirst().splitIntoSteps().forEach(step -> remainingSteps.add(List.of(step)));
+      if (!isStreaming) {
+        plan = new BuildPlan(view.getBuildPlan(remainingSteps.size()), plan.types());
+      }
     } else {
       remainingSteps.add(partitions);
     }

@@ -59,7 +59,11 @@ final class ExtremumLookup {
       List<ViewRead> reads, Batch groups, WorkingMemory memory) {
     Batch bestRows =
         reader.selectRows(
-            reads, groups.getColumnCount(), memory, rows -> selectBestRows(rows, groups));
+            reads,
+            groups.getColumnCount(),
+            /* expectedRowCount= */ 0,
+            memory,
+            rows -> selectBestRows(rows, groups));
     return bestRows == null
         ? null
         : Maps.toMap(

@@ -82,19 +82,21 @@ final class FirstRowsReader {
    * Applies {@code selection} to ever longer prefixes of the series until it has a result, so the
    * cost does not grow with the reserve. Returns null if it has none for the whole series.
    *
+   * @param expectedRowCount how many rows of each series {@code selection} mostly needs
    * @param selection takes distinct, unordered rows of the first {@code groupCount} groups, the row
    *     columns and {@link Truncation#MEASURES}; returns null if it needs a row after a cutoff
    */
   @Nullable Batch selectRows(
       List<ViewRead> reads,
       int groupCount,
+      int expectedRowCount,
       WorkingMemory memory,
       Function<Batch, @Nullable Batch> selection) {
     RowLayout layout =
         RowLayout.create(
             Expressions.concatLists(groups.subList(0, groupCount), rowColumns),
             Truncation.MEASURES);
-    for (int depth = truncation.limit() + 2; ; depth *= DEPTH_GROWTH) {
+    for (int depth = expectedRowCount + 2; ; depth *= DEPTH_GROWTH) {
       List<Batch> prefixes = new ArrayList<>();
       boolean hasUnreadRows = false;
       for (ViewRead read : reads) {

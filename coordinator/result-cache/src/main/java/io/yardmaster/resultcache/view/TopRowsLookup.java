@@ -28,6 +28,11 @@ final class TopRowsLookup implements ViewLookup {
 
   private static final int ROUNDED_LIMIT_STEP = 4;
 
+  /**
+   * Beside {@link #RESERVE_FOR_SKIPPED_ROWS}, a lower limit would save less than half of a view.
+   */
+  private static final int SHARED_LIMIT = 1_000;
+
   private final int limit;
   private final FirstRowsReader reader;
   private final List<Integer> outputColumns;
@@ -80,7 +85,7 @@ final class TopRowsLookup implements ViewLookup {
             rowColumns,
             new Truncation(
                 order,
-                roundLimit(limit),
+                skipsRows && limit <= SHARED_LIMIT ? SHARED_LIMIT : roundLimit(limit),
                 skipsRows ? RESERVE_FOR_SKIPPED_ROWS : Truncation.INITIAL_RESERVE));
   }
 
@@ -92,7 +97,7 @@ final class TopRowsLookup implements ViewLookup {
   @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     List<ViewRead> reads = ViewRead.pairStates(reader.getReaders(), states);
-    Batch rows = reader.selectRows(reads, 0, memory, this::selectTopRows);
+    Batch rows = reader.selectRows(reads, 0, limit, memory, this::selectTopRows);
     if (rows != null) {
       return new Answer.Rows(rows);
     }
@@ -123,6 +128,7 @@ final class TopRowsLookup implements ViewLookup {
     return reader.selectRows(
             reads,
             0,
+            reader.getTruncation().reserve(),
             memory,
             rows -> selectFirstRows(rows, reader.getTruncation().reserve(), _ -> true, _ -> true))
         != null;

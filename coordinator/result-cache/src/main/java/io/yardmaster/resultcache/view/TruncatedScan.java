@@ -17,19 +17,42 @@ import java.util.List;
  * and series. The worst of those is the series' threshold: at least n distinct values reach it, and
  * on average n ln n. The second pass returns the rows that do. A series with an empty bucket has
  * about that many values at most, and is returned whole.
+ *
+ * <p>If several fragments share a series, each needs only its share of the rows, and the factor ln
+ * n adds to them. So the first scan of a top-N uses as few buckets as almost always give enough
+ * rows in total. Where they do not, the cutoffs show it, and the next scan uses all n.
  */
 final class TruncatedScan {
+  /** How often the threshold of one series in one fragment may come too early. */
+  private static final double MAX_SHORTFALL_PROBABILITY = 1e-4;
+
   private TruncatedScan() {}
 
-  static List<PlanNode> createPlan(ViewQuery query, Truncation truncation) {
+  static List<PlanNode> createPlan(ViewQuery query, Truncation truncation, int fragmentCount) {
     PlanWriter plan = new PlanWriter();
     query.source().writePlan(plan, query.conjuncts());
     if (query.leadingKeyCount() == 0 && truncation.limit() > 0) {
       writeTopRows(plan, query, truncation);
     } else {
-      writeRowsWithinThresholds(plan, query, truncation);
+      writeRowsWithinThresholds(plan, query, truncation, countBuckets(truncation, fragmentCount));
     }
     return plan.getNodes();
+  }
+
+  private static long countBuckets(Truncation truncation, int fragmentCount) {
+    long rowCount = (long) truncation.limit() + truncation.reserve();
+    if (fragmentCount == 1 || truncation.limit() == 0) {
+      return rowCount;
+    }
+    // Among the best rows of a series, each bucket of a fragment has a Poisson-distributed number.
+    double rowsPerFragment = (double) rowCount / fragmentCount;
+    long bucketCount = 1;
+    while (bucketCount < rowCount
+        && StrictMath.pow(-StrictMath.expm1(-rowsPerFragment / bucketCount), (double) bucketCount)
+            > MAX_SHORTFALL_PROBABILITY) {
+      bucketCount++;
+    }
+    return bucketCount;
   }
 
   /** Marks no cutoff, since {@link Truncation#truncateRows} does so at the same capacity. */
@@ -41,11 +64,10 @@ final class TruncatedScan {
   }
 
   private static void writeRowsWithinThresholds(
-      PlanWriter plan, ViewQuery query, Truncation truncation) {
+      PlanWriter plan, ViewQuery query, Truncation truncation, long hashBucketCount) {
     int seriesKeyCount = query.leadingKeyCount();
     PlanNode.Sort.Key direction = truncation.order().getFirst();
-    Expr bucketCount =
-        new Expr.Constant(Types.BIGINT, (long) truncation.limit() + truncation.reserve());
+    Expr bucketCount = new Expr.Constant(Types.BIGINT, hashBucketCount);
     plan.addProject(query.keys());
     int rowsIndex = plan.getLastIndex();
     writeThresholds(plan, query, direction.getDescending(), bucketCount);

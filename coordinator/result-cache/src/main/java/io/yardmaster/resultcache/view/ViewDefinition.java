@@ -41,6 +41,9 @@ public final class ViewDefinition {
   /** The truncation that queries ask for, before its reserve has grown. */
   private final @Nullable Truncation initialTruncation;
 
+  /** Whether a scan must return the whole reserve, because an earlier state could not answer. */
+  private final boolean guaranteesReserve;
+
   private final boolean isCumulative;
   private final RowLayout layout;
   private final List<PlanNode> queryPlan;
@@ -51,6 +54,7 @@ public final class ViewDefinition {
     this.query = query.pruneColumns();
     this.truncation = truncation;
     this.initialTruncation = truncation;
+    this.guaranteesReserve = false;
     layout = RowLayout.create(this.query.keys(), this.query.measures());
     queryPlan = this.query.createPlan();
     Hasher hasher =
@@ -73,7 +77,9 @@ public final class ViewDefinition {
   }
 
   /** Keeps the fingerprint, because a state with any reserve serves the same lookups. */
-  private ViewDefinition(ViewDefinition original, Truncation truncation) {
+  private ViewDefinition(
+      ViewDefinition original, Truncation truncation, boolean guaranteesReserve) {
+    this.guaranteesReserve = guaranteesReserve;
     this.query = original.query;
     this.truncation = truncation;
     this.initialTruncation = original.initialTruncation;
@@ -99,7 +105,16 @@ public final class ViewDefinition {
 
   /** Returns the fragment for any share of the tablets. Its scans all have replicas_index 0. */
   public List<PlanNode> getBuildPlan() {
-    return truncation == null ? queryPlan : TruncatedScan.createPlan(query, truncation);
+    return getBuildPlan(1);
+  }
+
+  /**
+   * Like {@link #getBuildPlan()}, if at least {@code fragmentCount} fragments share the tablets.
+   */
+  public List<PlanNode> getBuildPlan(int fragmentCount) {
+    return truncation == null
+        ? queryPlan
+        : TruncatedScan.createPlan(query, truncation, guaranteesReserve ? 1 : fragmentCount);
   }
 
   /** Returns an alternative to {@link #getBuildPlan}. One builder can take the rows of both. */
@@ -152,7 +167,7 @@ public final class ViewDefinition {
     ViewDefinition definition =
         truncation == null
             ? this
-            : new ViewDefinition(this, truncation.withReserve(input.getInt()));
+            : new ViewDefinition(this, truncation.withReserve(input.getInt()), guaranteesReserve);
     List<SortedRun> runs = new ArrayList<>();
     for (int runCount = input.getInt(); runs.size() < runCount; ) {
       runs.add(SortedRun.readFrom(input, layout.types()));
@@ -161,7 +176,8 @@ public final class ViewDefinition {
   }
 
   ViewDefinition growReserve(int seriesCount) {
-    return new ViewDefinition(this, requireNonNull(truncation).growReserve(seriesCount));
+    return new ViewDefinition(
+        this, requireNonNull(truncation).growReserve(seriesCount), /* guaranteesReserve= */ true);
   }
 
   boolean isCumulative() {
