@@ -1,13 +1,13 @@
 package io.yardmaster.query.plan;
 
-import io.yardmaster.metadata.proto.TableDefinition;
-import io.yardmaster.planner.expression.Expressions;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
@@ -38,7 +38,7 @@ public final class DimensionFinder {
   }
 
   /** {@code aggregate} has no DISTINCT call. */
-  @Nullable DimensionJoin tryPlanJoin(Aggregate aggregate) {
+  @Nullable DimensionJoin tryPlanJoin(Aggregate aggregate, SizeFeedback feedback) {
     Aggregate flattened = aggregate;
     while (flattened.input() instanceof Project(Project lower, List<Expr> outputs)) {
       if (!Iterables.all(lower.expressions(), Expr.ColumnReference.class::isInstance)) {
@@ -53,12 +53,12 @@ public final class DimensionFinder {
     if (!((input instanceof Project project ? project.input() : input) instanceof Join original)) {
       return null;
     }
-Join join = removeDistinctSteps(original);
+    Join join = removeDistinctSteps(original);
     for (boolean isLeft : List.of(false, true)) {
       DimensionJoin planned =
           isDimension(join, isLeft) ? DimensionJoin.tryCreate(flattened, join, isLeft) : null;
       if (planned != null) {
-        return planned;
+        return planned.withFacts((Aggregate) JoinFilters.pullUpFilters(planned.facts(), feedback));
       }
     }
     return null;
@@ -66,11 +66,11 @@ Join join = removeDistinctSteps(original);
 
   private boolean hasCandidate(LogicalPlan plan, boolean isAggregated) {
     if (isAggregated && plan instanceof Join original) {
-Join join = removeDistinctSteps(original);
-if (isDimension(join, /* isLeft= */ false) || isDimension(join, /* isLeft= */ true)) {
-return true;
-}
-}
+      Join join = removeDistinctSteps(original);
+      if (isDimension(join, /* isLeft= */ false) || isDimension(join, /* isLeft= */ true)) {
+        return true;
+      }
+    }
     return !(plan instanceof LogicalPlan.Shared)
         && Iterables.any(
             plan.getInputs(),
@@ -110,29 +110,39 @@ return true;
   }
 
   /** Returns whether {@code plan} reads one table, whose unique key is among {@code columns}. */
-private boolean isUnique(LogicalPlan plan, List<Integer> columns) {
-Scan scan = findScan(plan, /* allowsJoins= */ false);
-if (scan == null) {
-return false;
-}
-TableDefinition table = image.catalog().getTable(scan.tableId()).definition();
-return table.getKeyModel() != KeyModel.DUPLICATE && listTableColumns(plan, columns).containsAll(SplitAggregate.listIndexes(table.getKeyColumnCount()));
-}
+  private boolean isUnique(LogicalPlan plan, List<Integer> columns) {
+    Scan scan = findScan(plan, /* allowsJoins= */ false);
+    if (scan == null) {
+      return false;
+    }
+    TableDefinition table = image.catalog().getTable(scan.tableId()).definition();
+    return table.getKeyModel() != KeyModel.DUPLICATE
+        && listTableColumns(plan, columns)
+            .containsAll(SplitAggregate.listIndexes(table.getKeyColumnCount()));
+  }
 
-/** The optimizer may turn a semi join into an inner join with distinct rows, even of a unique key. */
-private Join removeDistinctSteps(Join join) {
-return (Join) join.withInputs(List.of(removeDistinctStep(join.left()), removeDistinctStep(join.right())));
-}
+  /**
+   * The optimizer may turn a semi join into an inner join with distinct rows, even of a unique key.
+   */
+  private Join removeDistinctSteps(Join join) {
+    return (Join)
+        join.withInputs(List.of(removeDistinctStep(join.left()), removeDistinctStep(join.right())));
+  }
 
-private LogicalPlan removeDistinctStep(LogicalPlan plan) {
-if (plan instanceof Aggregate distinct && distinct.calls().isEmpty() && isUnique(distinct.input(), distinct.groupColumns())) {
-List<Expr> columns = Expressions.referenceColumns(distinct.input().types());
-return new Project(distinct.input(), List.copyOf(Lists.transform(distinct.groupColumns(), columns::get)));
-}
-return plan instanceof Project project ? project.withInputs(List.of(removeDistinctStep(project.input()))) : plan;
-}
+  private LogicalPlan removeDistinctStep(LogicalPlan plan) {
+    if (plan instanceof Aggregate distinct
+        && distinct.calls().isEmpty()
+        && isUnique(distinct.input(), distinct.groupColumns())) {
+      List<Expr> columns = Expressions.referenceColumns(distinct.input().types());
+      return new Project(
+          distinct.input(), List.copyOf(Lists.transform(distinct.groupColumns(), columns::get)));
+    }
+    return plan instanceof Project project
+        ? project.withInputs(List.of(removeDistinctStep(project.input())))
+        : plan;
+  }
 
-/** Returns the scan below projections, and below joins with small tables on the right. */
+  /** Returns the scan below projections, and below joins with small tables on the right. */
   private @Nullable Scan findScan(LogicalPlan plan, boolean allowsJoins) {
     return switch (plan) {
       case Scan scan -> scan;

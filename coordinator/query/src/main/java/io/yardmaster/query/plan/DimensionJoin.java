@@ -112,6 +112,10 @@ public record DimensionJoin(
         outputColumns);
   }
 
+  DimensionJoin withFacts(Aggregate newFacts) {
+    return new DimensionJoin(newFacts, dimension, keyCount, unmatchedAttributes, outputColumns);
+  }
+
   public List<DataType> getAttributeTypes() {
     return dimension.types().subList(keyCount, dimension.groupColumns().size());
   }

@@ -170,7 +170,7 @@ public final class Fragmenter {
       return null;
     }
     SplitAggregate split = SplitAggregate.split(aggregate);
-    DimensionJoin join = dimensionFinder.tryPlanJoin(split.partial());
+    DimensionJoin join = dimensionFinder.tryPlanJoin(split.partial(), feedback);
     if (join == null
         || !(gatherPartialRows(join.facts()) instanceof PhysicalPlan.Gather facts)
         || !(gatherPartialRows(join.dimension()) instanceof PhysicalPlan.Gather dimension)) {

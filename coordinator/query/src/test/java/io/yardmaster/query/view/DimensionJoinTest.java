@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.plan.PhysicalPlan;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +44,7 @@ class DimensionJoinTest {
       SELECT o_status, COUNT(*), SUM(price), SUM(celsius) FROM shipments JOIN %s ON grams = o_grams WHERE %s GROUP BY 1
       SELECT o_hub, SUM(grams) FROM shipments JOIN %s ON customer = o_customer AND status = o_status WHERE %s GROUP BY 1
       SELECT status, SUM(grams) FROM shipments WHERE grams IN (SELECT o_id FROM %s WHERE o_hub > 1) AND %s GROUP BY 1
-      SELECT o_status, SUM(grams) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id WHERE region = 7 AND %s GROUP BY 1
+      SELECT o_status, SUM(grams) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id WHERE region = 7 + {2} AND %s GROUP BY 1
       SELECT o_status, region, COUNT(*) FROM shipments LEFT JOIN %s ON grams = o_id LEFT JOIN hubs ON hub = hub_id WHERE %s GROUP BY 1, 2
       """;
 
@@ -84,6 +86,52 @@ class DimensionJoinTest {
 
     assertThat(shipments.views.takeJoinWorkingBytes()).isLessThan(firstBytes / 50);
     assertThat(shipments.views.getScanCount() + owners.views.getScanCount()).isEqualTo(2);
+  }
+
+  @Test
+  void addsChangesToTheTotalsOfManyGroups() {
+    RandomGenerator random = new SplittableRandom(1);
+    RandomShipments shipments = new RandomShipments(random, true);
+    RandomShipments owners = new RandomShipments(random, true);
+    shipments.views.setOwners(owners.views);
+    shipments.applyChange(List.of(), shipments.generateRows(40_000));
+    owners.applyChange(List.of(), owners.generateRows(29_500));
+    String template =
+        "SELECT o_id, o_status, COUNT(*), SUM(grams) FROM shipments LEFT JOIN %s ON grams * 30 + customer = o_id WHERE hub = %d AND seen > '%s' GROUP BY 1, 2";
+    LocalDateTime start = shipments.getNow().minusHours(21).truncatedTo(ChronoUnit.HOURS);
+    List<Long> workingBytes = new ArrayList<>();
+
+    for (int step = 0; step < 12; step++) {
+      checkQuery(
+          uniqueCatalog,
+          shipments,
+          template.formatted(OWNERS, step % 2, start.plusSeconds(1 + 100 * step)),
+          0);
+      workingBytes.add(shipments.views.takeJoinWorkingBytes());
+      shipments.applyChange(shipments.getRows().subList(9_000, 9_020), shipments.generateRows(20));
+      updateOwners(owners, owners.getRows().subList(0, 20));
+      owners.applyChange(List.of(), owners.generateRows(20));
+    }
+
+    // Steps 1 and 3 have the same hub and panes, and only the first computes their totals.
+    assertThat(workingBytes.get(3)).isLessThan(workingBytes.get(1) / 2);
+  }
+
+  @Test
+  void servesEachFilterValueOfASmallTableFromOneView() {
+    RandomGenerator random = new SplittableRandom(1);
+    RandomShipments shipments = new RandomShipments(random, true);
+    RandomShipments owners = new RandomShipments(random, true);
+    shipments.views.setOwners(owners.views);
+    shipments.applyChange(List.of(), shipments.generateRows(500));
+    owners.applyChange(List.of(), owners.generateRows(500));
+    String template =
+        "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id WHERE region = %d GROUP BY 1";
+
+    checkQuery(uniqueCatalog, shipments, template.formatted(OWNERS, 7), 0);
+    checkQuery(uniqueCatalog, shipments, template.formatted(OWNERS, 8), 0);
+
+    assertThat(shipments.views.getScanCount()).isOne();
   }
 
   @ParameterizedTest

@@ -106,6 +106,10 @@ final class AggregateLookup implements ViewLookup {
         RangeOrder.LAST);
   }
 
+  int getFilterCount() {
+    return filters.size();
+  }
+
   int getSourceWidth() {
     return source.types().size();
   }
@@ -172,12 +176,27 @@ final class AggregateLookup implements ViewLookup {
         memory);
   }
 
-  /** Like {@link #computeRollup} by all groups, for calls without an extremum, and of any size. */
+  /**
+   * Like {@link #computeRollup} by all groups, for calls without an extremum, and of any size.
+   *
+   * @param stateKeys identifies the first states of each partition, one for each filter, across
+   *     versions
+   */
   Batch computeSums(
-      List<AggregateLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {
-    List<RunSelection> selections =
-        ViewRead.selectRows(listReads(0, lookups, states), groups.size());
-    Batch rows = measureReader.mergeMeasures(selections, groups.size(), memory);
+      List<AggregateLookup> lookups,
+      List<List<ViewState>> states,
+      List<Object> stateKeys,
+      DerivedData derivedData,
+      WorkingMemory memory) {
+    List<ViewRead> reads = listReads(0, lookups, states);
+    Batch rows =
+        GroupTotals.tryMergeMeasures(
+            reads, stateKeys, measureReader.getLayout(), derivedData, memory);
+    if (rows == null) {
+      rows =
+          measureReader.mergeMeasures(
+              ViewRead.selectRows(reads, groups.size()), groups.size(), memory);
+    }
     return ((Answer.Rows) finishRollup(lookups, states, rows, groups.size(), memory)).rows();
   }
 
@@ -233,7 +252,7 @@ final class AggregateLookup implements ViewLookup {
     List<ViewRead> reads = new ArrayList<>();
     for (int partition = 0; partition < lookups.size(); partition++) {
       AggregateLookup lookup = lookups.get(partition);
-      int filterCount = lookup.measureReader.getReaders().size();
+      int filterCount = lookup.getFilterCount();
       reads.addAll(
           ViewRead.pairStates(lookup.readers, states.get(partition))
               .subList(partIndex * filterCount, (partIndex + 1) * filterCount));

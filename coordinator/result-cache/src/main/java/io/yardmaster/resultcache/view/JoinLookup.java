@@ -59,6 +59,7 @@ public record JoinLookup(
     List<ViewState> dimensionStates = Lists.transform(dimension, part -> part.states().getFirst());
     List<AggregateLookup> lookups = new ArrayList<>();
     List<List<ViewState>> states = new ArrayList<>();
+    List<Object> stateKeys = new ArrayList<>();
     for (PartitionStates partition : facts) {
       AggregateLookup factLookup = (AggregateLookup) partition.lookup();
       List<Expr> joinKeys = factLookup.getGroups().subList(0, keyCount);
@@ -84,6 +85,9 @@ public record JoinLookup(
                 columns,
                 view.getLeadingKeyCount(),
                 unmatchedAttributes == null ? null : unmatchedAttributes.getRow(0));
+        if (joinedStates.size() < joined.getFilterCount()) {
+          stateKeys.add(key);
+        }
         RunJoiner joiner = new RunJoiner(view, columns, unmatchedAttributes, memory);
         joinedStates.add(
             new ViewState(
@@ -94,7 +98,7 @@ public record JoinLookup(
       lookups.add(joined);
       states.add(joinedStates);
     }
-    return lookups.getFirst().computeSums(lookups, states, memory);
+    return lookups.getFirst().computeSums(lookups, states, stateKeys, derivedData, memory);
   }
 
   private List<SortedRun> joinStates(

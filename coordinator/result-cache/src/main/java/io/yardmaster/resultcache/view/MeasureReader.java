@@ -34,6 +34,10 @@ final class MeasureReader {
     }
   }
 
+  RowLayout getLayout() {
+    return layout;
+  }
+
   List<ViewReader> getReaders() {
     return readers;
   }

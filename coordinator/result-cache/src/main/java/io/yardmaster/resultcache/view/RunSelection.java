@@ -22,14 +22,19 @@ record RunSelection(
 
   /** Returns whether invertible measures of {@code selections} can be summed in their runs. */
   static boolean areSummable(List<RunSelection> selections) {
+    return computeSumBound(selections) < Long.MAX_VALUE;
+  }
+
+  /** Bounds the magnitude of any sum. It is {@link Long#MAX_VALUE} unless {@link #areSummable}. */
+  static long computeSumBound(List<RunSelection> selections) {
     long sumBound = 0;
     for (RunSelection selection : selections) {
       if (selection.reader.hasResidualFilter()) {
-        return false;
+        return Long.MAX_VALUE;
       }
       sumBound = LongMath.saturatedAdd(sumBound, selection.run.getSumBound());
     }
-    return sumBound < Long.MAX_VALUE;
+    return sumBound;
   }
 
   /**

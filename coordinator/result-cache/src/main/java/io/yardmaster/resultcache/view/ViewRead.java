@@ -22,6 +22,10 @@ record ViewRead(ViewReader reader, ViewState state) {
     return selections;
   }
 
+  ViewRead withRuns(List<SortedRun> runs) {
+    return new ViewRead(reader, new ViewState(state.getDefinition(), runs));
+  }
+
   /** Returns the non-empty selections of the runs, by the first {@code groupCount} groups. */
   List<RunSelection> selectRows(int groupCount) {
     List<Integer> groupKeys = reader.getGroupKeys().subList(0, groupCount);

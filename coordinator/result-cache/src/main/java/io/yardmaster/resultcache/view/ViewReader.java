@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewReader {
   private final ViewDefinition view;
   private final List<Expr> keys;
+  private final List<Expr> pulledUpConjuncts;
   private final List<KeyComparison> comparisons = new ArrayList<>();
 
   /** The pulled-up conjuncts that are not comparisons with literals, over the view's rows. */
@@ -35,6 +36,7 @@ final class ViewReader {
       List<Expr> rowColumns,
       @Nullable Truncation truncation,
       RangeOrder order) {
+    pulledUpConjuncts = filter.pulledUpConjuncts();
     List<Expr> leadingKeys = new ArrayList<>(groups);
     List<Expr> rangeKeys = new ArrayList<>();
     List<LiteralComparison> literalComparisons = new ArrayList<>();
@@ -113,6 +115,10 @@ final class ViewReader {
   /** Returns the view's keys, as expressions over the query's source. */
   List<Expr> getKeys() {
     return keys;
+  }
+
+  List<Expr> getPulledUpConjuncts() {
+    return pulledUpConjuncts;
   }
 
   List<Integer> getGroupKeys() {
