@@ -73,6 +73,7 @@ public final class CachedStage {
   private final List<Batch> answers = new ArrayList<>();
   private long answerBytes;
   private long workingBytes;
+  private long totalWorkingBytes;
   private @Nullable PartitionScan previousScan;
   private List<List<EntryDefinition>> previousFragment = List.of();
 
@@ -147,6 +148,24 @@ public final class CachedStage {
     Batch rows = computeWithMemory(computation);
     reserveRows(rows);
     return rows;
+  }
+
+  /** Returns what the stage has cost, after {@link #openRows} or {@link #readStates}. */
+  public RefreshHistory.Cost getCost() {
+    long scannedRowCount = 0;
+    for (PartitionRead partition : partitions) {
+      boolean isScanned =
+          partition.read == null
+              || (partition.read.awaitsBuild()
+                  && partition.states != null
+                  && partition.states.getFirst() instanceof EntryState.SingleVersion);
+      scannedRowCount +=
+          isScanned
+              ? scanRate.estimateScannedRowCount(
+                  PartitionScan.estimateRowCount(List.of(partition.scan)))
+              : 0;
+    }
+    return new RefreshHistory.Cost(scannedRowCount, totalWorkingBytes);
   }
 
   /** Returns the source of each partition, after {@link #openRows}. */
@@ -330,6 +349,7 @@ public final class CachedStage {
       return computation.apply(
           byteCount -> {
             workingBytes += byteCount;
+            totalWorkingBytes += byteCount;
             memory.resize(answerBytes + workingBytes);
             resources.checkCanContinue();
           });

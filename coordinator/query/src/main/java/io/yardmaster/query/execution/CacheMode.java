@@ -1,6 +1,7 @@
 package io.yardmaster.query.execution;
 
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.cache.RefreshHistory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.view.StageViews;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,25 @@ sealed interface CacheMode {
     return reason == null ? new Incremental(views) : new SingleVersion(reason);
   }
 
-  /** Returns the text that EXPLAIN appends to the stage's Gather. */
+  /** Returns the text that EXPLAIN appends to the Gather of {@code stage}. */
+  default String explainMode(
+      FragmentTemplate stage, RefreshHistory history, boolean readsAllGroups) {
+    if (!(this instanceof Incremental(StageViews views)) || views.findEmbeddedTime().isPresent()) {
+      return describeMode();
+    }
+    return history
+        .findCostlyReason(stage)
+        .map(" cache=costly reason='%s'"::formatted)
+        .or(
+            () ->
+                views
+                    .findRefreshCondition()
+                    .filter(_ -> readsAllGroups)
+                    .map(" cache=conditional reason='%s'"::formatted))
+        .orElseGet(this::describeMode);
+  }
+
+  /** Returns the text of EXPLAIN ANALYZE, which goes on to show what the run has read. */
   default String describeMode() {
     return switch (this) {
       case Incremental(StageViews views) ->

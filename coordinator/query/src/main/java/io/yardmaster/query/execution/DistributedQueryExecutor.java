@@ -2,6 +2,7 @@ package io.yardmaster.query.execution;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -16,13 +17,13 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
+import io.yardmaster.query.cache.RefreshHistory;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.FragmentTemplate;
@@ -48,6 +49,7 @@ import io.yardmaster.rpc.StorageClient;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -107,6 +109,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             cacheBytes == 0 ? null : cacheFactory.startCache(dispatcher),
             new LookUpCache(admission.getMemory(MemoryShare.RESULT_CACHE), meterRegistry),
             new DerivedData(admission.getMemory(MemoryShare.RESULT_CACHE)),
+            new RefreshHistory(),
             new ConstantTimes(eventLoop),
             meterRegistry.counter("yardmaster.query.restarts"));
   }
@@ -156,12 +159,19 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     }
     PhysicalPlan physicalPlan =
         services.createPhysicalPlan(plan, image, feedback, /* usesCache= */ true);
+    Set<PhysicalPlan> dimensions = Sets.newIdentityHashSet();
+    physicalPlan.forEachNode(
+        node -> {
+          if (node instanceof PhysicalPlan.ViewJoin join) {
+            dimensions.add(join.dimension());
+          }
+        });
     List<String> lines =
         PlanPrinter.printPlan(
             physicalPlan,
             node ->
                 node instanceof PhysicalPlan.Gather gather
-                    ? describeCacheMode(gather, isHeavy)
+                    ? describeCacheMode(gather, isHeavy, dimensions.contains(gather))
                     : "");
     KeyedSubplans keyedSubplans =
         new KeyedSubplans(isHeavy ? null : services.resultCache(), image, services.pruner());
@@ -173,13 +183,14 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             IndexPlanner.describeSeeks(plan, image, services.pruner())));
   }
 
-  private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {
+  private String describeCacheMode(
+      PhysicalPlan.Gather gather, boolean isHeavy, boolean isDimension) {
     FragmentTemplate template =
         new FragmentTemplate(
             gather.input(),
             PhysicalPlan.Broadcast::createEmptyRows,
             PhysicalPlan.TableScan::partitions);
     return CacheMode.selectMode(template, null, services.resultCache() != null, isHeavy)
-        .describeMode();
+        .explainMode(template, services.refreshHistory(), /* readsAllGroups= */ !isDimension);
   }
 }

@@ -6,6 +6,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.cache.ConstantTimes;
 import io.yardmaster.query.cache.LookUpCache;
+import io.yardmaster.query.cache.RefreshHistory;
 import io.yardmaster.query.lookup.LookUpHistory;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
@@ -32,6 +33,7 @@ record ExecutionServices(
     @Nullable ResultCache resultCache,
     LookUpCache lookUpCache,
     DerivedData derivedData,
+    RefreshHistory refreshHistory,
     ConstantTimes constantTimes,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(

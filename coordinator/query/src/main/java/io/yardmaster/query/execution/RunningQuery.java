@@ -166,11 +166,13 @@ final class RunningQuery implements QueryResult {
     }
     LogicalPlan remainingPlan = indexes.rewritePlan(keyedSubplans.substituteAnswers(plan, control));
     try {
-if (!tryJoinViews(remainingPlan)) {
-      runAttempts(
-          lookUps.rewritePlan(remainingPlan), QueryAttempt::fillBuffer, lookUps::revokeIfRequired);
-      lookUps.recordSuccess();
-}
+      if (!tryJoinViews(remainingPlan)) {
+        runAttempts(
+            lookUps.rewritePlan(remainingPlan),
+            QueryAttempt::fillBuffer,
+            lookUps::revokeIfRequired);
+        lookUps.recordSuccess();
+      }
     } catch (LargeInputException _) {
       services.restartCounter().increment();
       runAttempts(remainingPlan, QueryAttempt::fillBuffer, _ -> false);

@@ -16,6 +16,7 @@ import io.yardmaster.query.cache.KeyPruner;
 import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.cache.RangePruner;
+import io.yardmaster.query.cache.RefreshHistory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
@@ -51,6 +52,7 @@ final class StageLauncher {
   private final @Nullable KeyFilters keyFilters;
   private final LookUpCache lookUpCache;
   private final DerivedData derivedData;
+  private final RefreshHistory refreshHistory;
   private final ConstantTimes constantTimes;
   private final boolean isHeavy;
   private final RetryPolicy retryPolicy;
@@ -63,7 +65,8 @@ final class StageLauncher {
   private record StageContext(
       FragmentTemplate template, ScanHistory.@Nullable Profile history, GatheredBytes bytes) {}
 
-  private record CachedStates(CachedStage stage, @Nullable List<PartitionStates> states) {}
+  private record CachedStates(
+      FragmentTemplate template, CachedStage stage, @Nullable List<PartitionStates> states) {}
 
   StageLauncher(
       ExecutionServices services,
@@ -78,6 +81,7 @@ final class StageLauncher {
         cacheReaders == null ? null : requireNonNull(services.resultCache()).getKeyFilters();
     this.lookUpCache = services.lookUpCache();
     this.derivedData = services.derivedData();
+    this.refreshHistory = services.refreshHistory();
     this.constantTimes = services.constantTimes();
     this.isHeavy = isHeavy;
     this.retryPolicy = retryPolicy;
@@ -138,6 +142,9 @@ final class StageLauncher {
             resources,
             createCaller(context, stateMerge));
     Operator rows = stage.openRows();
+    if (mode instanceof CacheMode.Incremental) {
+      refreshHistory.recordRun(template, stage.getCost());
+    }
     sources.addAll(stage.countSources());
     return rows;
   }
@@ -152,19 +159,22 @@ final class StageLauncher {
         JoinedStages.analyze(node, broadcast -> requireNonNull(broadcastRows.get(broadcast)));
     CachedStates facts = readStates(node.facts(), stages.facts());
     // Also after a miss, so that the views of both stages recur, and are built, in the same run.
-    List<PartitionStates> dimensionStates =
-        readStates(node.dimension(), stages.dimension()).states();
+    CachedStates dimension = readStates(node.dimension(), stages.dimension());
+    List<PartitionStates> dimensionStates = dimension.states();
     List<PartitionStates> factStates = facts.states();
-    if (factStates == null || dimensionStates == null) {
-      throw new MissingViewsException();
-    }
     try {
+      if (factStates == null || dimensionStates == null) {
+        throw new MissingViewsException();
+      }
       return facts
           .stage()
           .computeRows(
               memory -> stages.computeRows(factStates, dimensionStates, derivedData, memory));
     } catch (EngineException _) {
       throw new MissingViewsException(); // Only the query's own scan decides whether it fails.
+    } finally {
+      refreshHistory.recordRun(facts.template(), facts.stage().getCost());
+      refreshHistory.recordRun(dimension.template(), dimension.stage().getCost());
     }
   }
 
@@ -208,7 +218,7 @@ final class StageLauncher {
         () ->
             new CacheMode.Incremental(views).describeMode()
                 + PartitionSource.formatCounts(sources));
-    return new CachedStates(stage, states);
+    return new CachedStates(template, stage, states);
   }
 
   private boolean hasVaryingTime(FragmentTemplate template, StageViews views) {

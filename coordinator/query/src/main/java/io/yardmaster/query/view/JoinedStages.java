@@ -60,7 +60,9 @@ public record JoinedStages(PhysicalPlan.ViewJoin node, StageViews facts, StageVi
   }
 
   private static boolean isIncremental(StageViews stage) {
-    return stage.getUnsupportedReason() == null && !stage.hasUpperOperators() && stage.findEmbeddedTime().isEmpty();
+    return stage.getUnsupportedReason() == null
+        && !stage.hasUpperOperators()
+        && stage.findEmbeddedTime().isEmpty();
   }
 
   private static Batch evaluateConstants(List<Expr> constants) {

@@ -56,6 +56,7 @@ public final class StageViews {
   private final Deque<PhysicalPlan.Operation> upperOperators = new ArrayDeque<>();
 
   private List<DataType> answerTypes = List.of();
+  private List<Expr> viewGroups = List.of();
   private @Nullable String unsupportedReason;
   private @Nullable ViewPlanner planner;
 
@@ -156,6 +157,12 @@ public final class StageViews {
   public Optional<Expr.Constant> findEmbeddedTime() {
     return EmbeddedTimes.findFirst(
         requireNonNull(viewRoot), /* includesProjections= */ !hasTimeCases());
+  }
+
+  /** Returns why a refresh is cheap only for some data. */
+  public Optional<String> findRefreshCondition() {
+    return RefreshConditions.findCondition(
+        requireNonNull(viewRoot), requireNonNull(scan), viewGroups);
   }
 
   boolean hasTimeCases() {
@@ -265,9 +272,8 @@ public final class StageViews {
     answerTypes = aggregate.types();
     AggregatePlanning planning =
         distinctMerge == null ? aggregatePlanning : StageViews::planDistinctValues;
-    planner =
-        planning.createPlanner(
-            input, input.selectOutputs(aggregate.groupColumns()), calls, isAppendOnly);
+    viewGroups = input.selectOutputs(aggregate.groupColumns());
+    planner = planning.createPlanner(input, viewGroups, calls, isAppendOnly);
     return null;
   }
 

@@ -74,6 +74,24 @@ class CacheCostTest {
   }
 
   @Test
+  void explainsThatAPanelIsCostlyUntilItsEntryIsBuilt() {
+    setTimesPerTablet(Duration.ofMillis(25), Duration.ofMillis(1_000));
+    fixture.nodes.setBehaviorOfAll(FakeStorageNodes.Behavior.SLOW);
+    LogicalPlan panel = sumWeights(scanTable(events, compareColumn(HUB, "equal", 99)), DAY);
+    assertThat(explainPlan(panel)).contains("cache=incremental");
+
+    IntStream.range(0, 6).forEach(_ -> runPanelOfNextHub());
+    assertThat(explainPlan(panel)).contains("cache=costly reason='its last 6 runs found no entry");
+
+    IntStream.range(0, 8).forEach(_ -> runPanelOfNextHub());
+    assertThat(explainPlan(panel)).contains("cache=incremental");
+  }
+
+  private String explainPlan(LogicalPlan plan) {
+    return fixture.executor.explain(plan, warehouse.getImage()).toString();
+  }
+
+  @Test
   void dropsAnEntryWhoseReadsCostMoreThanItSaves() {
     buildPanel();
     fixture.deltas.setReadTimePerVersion(Duration.ofSeconds(2));

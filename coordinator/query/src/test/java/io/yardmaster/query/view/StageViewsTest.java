@@ -103,7 +103,7 @@ ON customer = top GROUP BY 1, 2
   void usesAnotherViewForTheLatestRowsOfAPastWindow() {
     appendRows(100);
     LocalDateTime end = shipments.getNow();
-    appendRows(5000);
+    appendRows(8000);
 
     checkQuery(
         "SELECT id FROM shipments WHERE seen < '" + end + "' ORDER BY seen DESC, id LIMIT 9");
@@ -208,6 +208,30 @@ ON customer = top GROUP BY 1, 2
             ViewFixture.findStageRoot(node), _ -> PlanNode.Values.getDefaultInstance());
 
     assertThat(stage.getUnsupportedReason()).contains(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT hub, COUNT(*) FROM shipments WHERE status <> 's1' GROUP BY 1                    |
+      SELECT COUNT(*) FROM shipments WHERE id = 1 AND status LIKE '%1%'                      |
+      SELECT SUM(grams * region) FROM shipments JOIN hubs ON hub = hub_id                    |
+      SELECT id FROM shipments WHERE status LIKE '%1%' ORDER BY id LIMIT 5                   | each new pattern is matched with every distinct value
+      SELECT COUNT(*) FROM shipments WHERE status REGEXP '1$'                                | each new pattern is matched with every distinct value
+      SELECT id, SUM(grams) FROM shipments GROUP BY 1 ORDER BY 2 LIMIT 5                     | each refresh reads a row for every value of id
+      SELECT COUNT(*) FROM shipments WHERE grams > (SELECT MIN(grams) FROM shipments)        | it scans again whenever the broadcast rows change
+      """)
+  void explainsWhenARefreshMayBeCostly(String sql, @Nullable String expectedCondition) {
+    PhysicalPlan node = catalog.distributePlan(catalog.planQuery(sql));
+
+    StageViews stage =
+        StageViews.analyze(
+            ViewFixture.findStageRoot(node), PhysicalPlan.Broadcast::createEmptyRows);
+
+    assertThat(stage.findRefreshCondition().orElse(null)).isEqualTo(expectedCondition);
   }
 
   private void appendRows(int rowCount) {

@@ -1,6 +1,5 @@
 package io.yardmaster.acceptance.cache;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.acceptance.cache.DefectiveDeltaSource.Defect;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -99,21 +99,29 @@ class CacheDefectTest {
   }
 
   @Test
-void comparisonWithScansFindsADroppedChangeOfADimension() {
-GeneratedWorkload workload = new GeneratedWorkload(SEED, testCluster.getCluster().getCoordinators(), Panel.Kind.DIMENSION_JOIN, PANELS_PER_TABLE); workload.addTables();
-runRounds(workload, 3, new AnswerComparer.Counters());
+  void comparisonWithScansFindsADroppedChangeOfADimension() {
+    GeneratedWorkload workload =
+        new GeneratedWorkload(
+            SEED,
+            testCluster.getCluster().getCoordinators(),
+            Panel.Kind.DIMENSION_JOIN,
+            PANELS_PER_TABLE);
+    workload.addTables();
+    runRounds(workload, 3, new AnswerComparer.Counters());
 
-currentDefect.set(Defect.DROPPED);
+    currentDefect.set(Defect.DROPPED);
 
-assertThatThrownBy(() -> {
-for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-workload.writeLargeDimensions();
-workload.compareAnswers(QUERIES_PER_ROUND, new AnswerComparer.Counters());
-}
-}).hasMessageContaining("The cached answer differs from a scan");
-}
+    assertThatThrownBy(
+            () -> {
+              for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+                workload.writeLargeDimensions();
+                workload.compareAnswers(QUERIES_PER_ROUND, new AnswerComparer.Counters());
+              }
+            })
+        .hasMessageContaining("The cached answer differs from a scan");
+  }
 
-private static void runRounds(
+  private static void runRounds(
       GeneratedWorkload workload, int roundCount, AnswerComparer.Counters counters) {
     for (int round = 0; round < roundCount; round++) {
       workload.writeTables(testCluster.getCluster().getCoordinators());

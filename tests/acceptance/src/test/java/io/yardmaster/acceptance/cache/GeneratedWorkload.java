@@ -44,7 +44,7 @@ final class GeneratedWorkload {
             .formatted(DATABASE));
     executeSql(
         "INSERT INTO %s.regions VALUES (0, 0), (1, 1), (2, 1), (3, NULL)".formatted(DATABASE));
-createDimensionWriter(coordinators).createTables();
+    createDimensionWriter(coordinators).createTables();
   }
 
   /** Creates and loads one more table of each model, and generates its panels. */
@@ -74,16 +74,14 @@ createDimensionWriter(coordinators).createTables();
   /** Applies {@code ddl} to one of {@code candidates}. */
   void applyDdl(Ddl ddl, List<GeneratedTable> candidates) {
     createWriter(chooseFrom(candidates), coordinators).applyDdl(ddl);
-if (ddl.replacesPartitions()) {
-createDimensionWriter(coordinators).applyDdl();
-}
-}
+    if (ddl.replacesPartitions()) {
+      createDimensionWriter(coordinators).applyDdl();
+    }
+  }
 
-
-
-void writeLargeDimensions() {
-createDimensionWriter(coordinators).writeTables();
-}
+  void writeLargeDimensions() {
+    createDimensionWriter(coordinators).writeTables();
+  }
 
   void writeDimensionTable() {
     executeSql(
@@ -102,7 +100,7 @@ createDimensionWriter(coordinators).writeTables();
       TableWriter loader = createWriter(table, runningCoordinators);
       tasks.add(() -> loader.applyWrite(Write.LOAD));
     }
-tasks.add(createDimensionWriter(runningCoordinators)::writeTables);
+    tasks.add(createDimensionWriter(runningCoordinators)::writeTables);
     runConcurrently(tasks);
   }
 
@@ -167,10 +165,10 @@ tasks.add(createDimensionWriter(runningCoordinators)::writeTables);
   }
 
   private LargeDimensions createDimensionWriter(List<Member> runningCoordinators) {
-return new LargeDimensions(chooseFrom(runningCoordinators).client(), random.split());
-}
+    return new LargeDimensions(chooseFrom(runningCoordinators).client(), random.split());
+  }
 
-private void executeSql(String sql) {
+  private void executeSql(String sql) {
     coordinators.getFirst().client().executeSql(sql);
   }
 

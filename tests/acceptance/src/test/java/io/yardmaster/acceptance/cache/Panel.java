@@ -100,8 +100,8 @@ record Panel(String template) {
   enum Kind {
     /** Reads one table, and possibly a dimension. */
     SINGLE_TABLE("query"),
-/** Joins one of the {@link LargeDimensions}. */
-DIMENSION_JOIN("owned"),
+    /** Joins one of the {@link LargeDimensions}. */
+    DIMENSION_JOIN("owned"),
     /** Joins or groups by {@code id}. The coordinators need a minimum of 0 rows for keyed views. */
     KEYED("keyed");
 
@@ -116,7 +116,8 @@ DIMENSION_JOIN("owned"),
       Kind kind, GeneratedTable table, GeneratedTable otherTable, RandomGenerator random) {
     return new Panel(
         expandRule(kind.rule, random)
-            .replace("#owners", LargeDimensions.chooseTable(random)).replace("#other", otherTable.getQualifiedName())
+            .replace("#owners", LargeDimensions.chooseTable(random))
+            .replace("#other", otherTable.getQualifiedName())
             .replace("#table", table.getQualifiedName())
             .replace("#regions", GeneratedTable.DATABASE + ".regions"));
   }
