@@ -1,5 +1,7 @@
 package io.yardmaster.query.plan;
 
+import io.yardmaster.planner.expression.Expressions;
+import com.google.common.collect.Iterables;
 import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.referenceColumns;
 import static io.yardmaster.planner.expression.Expressions.shiftColumns;
@@ -39,7 +41,9 @@ final class JoinFilters {
     Project project = join.right() instanceof Project right ? right : null;
     if (join.kind() != PlanNode.Join.Kind.INNER
         || !((project == null ? join.right() : project.input()) instanceof Scan scan)
-        || scan.predicate() == null) {
+        || scan.predicate() == null
+// Any other expression could fail for a row that the filter excludes.
+|| (project != null && !Iterables.all(project.expressions(), JoinFilters::isConvertedColumn))) {
       return null;
     }
     List<Expr> scanColumns = referenceColumns(scan.types());
@@ -59,4 +63,8 @@ final class JoinFilters {
             join.estimatedRowCount()),
         referenceColumns(join.types()));
   }
+
+private static boolean isConvertedColumn(Expr expression) {
+return !Expressions.containsNode(expression, node -> node instanceof Expr.Call call && !call.function().equals("cast"));
+}
 }

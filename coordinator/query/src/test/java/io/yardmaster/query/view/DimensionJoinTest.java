@@ -134,7 +134,21 @@ class DimensionJoinTest {
     assertThat(shipments.views.getScanCount()).isOne();
   }
 
-  @ParameterizedTest
+  @Test
+void evaluatesNoExpressionForTheExcludedRowsOfASmallTable() {
+RandomGenerator random = new SplittableRandom(1);
+RandomShipments shipments = new RandomShipments(random, true);
+RandomShipments owners = new RandomShipments(random, true);
+shipments.views.setOwners(owners.views);
+shipments.applyChange(List.of(), shipments.generateRows(500));
+owners.applyChange(List.of(), owners.generateRows(500));
+// The product overflows for the regions 8 and 9.
+String template = "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id + region * 1200000000000000000 %% 2 WHERE region = 7 GROUP BY 1";
+
+checkQuery(uniqueCatalog, shipments, template.formatted(OWNERS), 0);
+}
+
+@ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT o_status, COUNT(*) FROM shipments LEFT JOIN %s ON grams = o_grams GROUP BY 1",

@@ -1,5 +1,9 @@
 package io.yardmaster.resultcache.view;
 
+import io.yardmaster.admission.RequestControl;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,8 +44,8 @@ public final class DerivedData {
 
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
 
-  /** The query that holds a slot's lock may itself be queued behind those that wait for it. */
-  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
+  /** The query that uses a slot may itself be queued behind those that wait for it. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
   private record Value(Object content, long byteCount, int missedUseCount) {}
 
@@ -70,8 +74,9 @@ public final class DerivedData {
 
   private final Budget memory;
   private final Cache<Object, Slot> slots;
-  private final LoadingCache<Object, Lock> locks =
-      Caffeine.newBuilder().executor(Runnable::run).weakValues().build(_ -> new ReentrantLock());
+  
+/** For each slot in use, completes when the last of its queued uses ends. */
+private final Map<Object, CompletableFuture<Boolean>> lastUses = new ConcurrentHashMap<>();
 
   public DerivedData(Budget memory) {
     this.memory = memory;
@@ -88,9 +93,14 @@ public final class DerivedData {
 
   /** Uses of one slot take turns, so that concurrent queries compute a large value once. */
   <T> T useValues(Object slotKey, Function<Values, T> action) {
-    Lock lock = locks.get(slotKey);
-    boolean isLocked = Uninterruptibles.tryLockUninterruptibly(lock, LOCK_TIMEOUT);
-    try {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+CompletableFuture<Boolean> previousEnd = lastUses.put(slotKey, end);
+try {
+if (previousEnd != null) {
+RequestControl.findCurrent().ifPresent(control -> {
+var _ = control.awaitResult(previousEnd.copy().completeOnTimeout(false, WAIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+});
+}
       Values values = new Values();
       requireNonNullElse(slots.getIfPresent(slotKey), Slot.EMPTY)
           .values()
@@ -103,9 +113,8 @@ public final class DerivedData {
       storeSlot(slotKey, values.values);
       return result;
     } finally {
-      if (isLocked) {
-        lock.unlock();
-      }
+      lastUses.remove(slotKey, end);
+end.complete(true);
     }
   }
 
