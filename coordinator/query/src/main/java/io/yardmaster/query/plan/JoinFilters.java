@@ -1,12 +1,12 @@
 package io.yardmaster.query.plan;
 
-import io.yardmaster.planner.expression.Expressions;
-import com.google.common.collect.Iterables;
 import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.referenceColumns;
 import static io.yardmaster.planner.expression.Expressions.shiftColumns;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
 import io.yardmaster.planner.plan.LogicalPlan.Project;
@@ -42,8 +42,9 @@ final class JoinFilters {
     if (join.kind() != PlanNode.Join.Kind.INNER
         || !((project == null ? join.right() : project.input()) instanceof Scan scan)
         || scan.predicate() == null
-// Any other expression could fail for a row that the filter excludes.
-|| (project != null && !Iterables.all(project.expressions(), JoinFilters::isConvertedColumn))) {
+        // Any other expression could fail for a row that the filter excludes.
+        || (project != null
+            && !Iterables.all(project.expressions(), JoinFilters::isConvertedColumn))) {
       return null;
     }
     List<Expr> scanColumns = referenceColumns(scan.types());
@@ -64,7 +65,8 @@ final class JoinFilters {
         referenceColumns(join.types()));
   }
 
-private static boolean isConvertedColumn(Expr expression) {
-return !Expressions.containsNode(expression, node -> node instanceof Expr.Call call && !call.function().equals("cast"));
-}
+  private static boolean isConvertedColumn(Expr expression) {
+    return !Expressions.containsNode(
+        expression, node -> node instanceof Expr.Call call && !call.function().equals("cast"));
+  }
 }

@@ -96,8 +96,6 @@ class DimensionJoinTest {
     shipments.views.setOwners(owners.views);
     shipments.applyChange(List.of(), shipments.generateRows(40_000));
     owners.applyChange(List.of(), owners.generateRows(29_500));
-    String template =
-        "SELECT o_id, o_status, COUNT(*), SUM(grams) FROM shipments LEFT JOIN %s ON grams * 30 + customer = o_id WHERE hub = %d AND seen > '%s' GROUP BY 1, 2";
     LocalDateTime start = shipments.getNow().minusHours(21).truncatedTo(ChronoUnit.HOURS);
     List<Long> workingBytes = new ArrayList<>();
 
@@ -105,7 +103,8 @@ class DimensionJoinTest {
       checkQuery(
           uniqueCatalog,
           shipments,
-          template.formatted(OWNERS, step % 2, start.plusSeconds(1 + 100 * step)),
+          "SELECT o_id, o_status, COUNT(*), SUM(grams) FROM shipments LEFT JOIN %s ON grams * 30 + customer = o_id WHERE hub = %d AND seen > '%s' GROUP BY 1, 2"
+              .formatted(OWNERS, step % 2, start.plusSeconds(1 + 100 * step)),
           0);
       workingBytes.add(shipments.views.takeJoinWorkingBytes());
       shipments.applyChange(shipments.getRows().subList(9_000, 9_020), shipments.generateRows(20));
@@ -135,20 +134,24 @@ class DimensionJoinTest {
   }
 
   @Test
-void evaluatesNoExpressionForTheExcludedRowsOfASmallTable() {
-RandomGenerator random = new SplittableRandom(1);
-RandomShipments shipments = new RandomShipments(random, true);
-RandomShipments owners = new RandomShipments(random, true);
-shipments.views.setOwners(owners.views);
-shipments.applyChange(List.of(), shipments.generateRows(500));
-owners.applyChange(List.of(), owners.generateRows(500));
-// The product overflows for the regions 8 and 9.
-String template = "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id + region * 1200000000000000000 %% 2 WHERE region = 7 GROUP BY 1";
+  void evaluatesNoExpressionForTheExcludedRowsOfASmallTable() {
+    RandomGenerator random = new SplittableRandom(1);
+    RandomShipments shipments = new RandomShipments(random, true);
+    RandomShipments owners = new RandomShipments(random, true);
+    shipments.views.setOwners(owners.views);
+    shipments.applyChange(List.of(), shipments.generateRows(500));
+    owners.applyChange(List.of(), owners.generateRows(500));
 
-checkQuery(uniqueCatalog, shipments, template.formatted(OWNERS), 0);
-}
+    // The product overflows for the regions 8 and 9.
+    checkQuery(
+        uniqueCatalog,
+        shipments,
+        "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id + region * 1200000000000000000 %% 2 WHERE region = 7 GROUP BY 1"
+            .formatted(OWNERS),
+        0);
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT o_status, COUNT(*) FROM shipments LEFT JOIN %s ON grams = o_grams GROUP BY 1",

@@ -76,6 +76,7 @@ class ViewPropertyTest {
       customer % 3 = {3} AND grams IS NOT NULL
       GET_JSON_STRING(CONCAT('[', NULLIF(hub, 2), ']'), '$[0]') IS NOT NULL
       (GET_JSON_STRING(JSON_ARRAY(status), '$[0]') <> 's{3}' OR celsius IS NULL)
+      status NOT LIKE '%{3}' AND (customer <> {30} OR customer IS NULL)
       id IN ({1500}, {1500})
       seen BETWEEN FROM_UNIXTIME({from}) AND FROM_UNIXTIME({to})
       seen >= '{start}' AND seen < '{end}'

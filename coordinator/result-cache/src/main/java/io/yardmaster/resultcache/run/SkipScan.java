@@ -16,7 +16,7 @@ final class SkipScan {
   private final PackedLongs firstKeyEnds;
   private final BitSet groupKeys;
 
-  /** Null for a key without comparisons. */
+  /** Null for a key without conditions. */
   private final @Nullable BitSet[] matchingRanks;
 
   private final RowRanges ranges = new RowRanges();
@@ -34,17 +34,17 @@ final class SkipScan {
     matchingRanks = new BitSet[keys.size()];
   }
 
-  RowRanges findRanges(List<KeyComparison> comparisons, int rowCount) {
-    for (KeyComparison comparison : comparisons) {
-      BitSet ranks = keys.get(comparison.keyIndex()).findRanks(comparison);
-      BitSet previousRanks = matchingRanks[comparison.keyIndex()];
+  RowRanges findRanges(List<? extends KeyCondition> conditions, int rowCount) {
+    for (KeyCondition condition : conditions) {
+      BitSet ranks = condition.findRanks(keys.get(condition.keyIndex()));
+      BitSet previousRanks = matchingRanks[condition.keyIndex()];
       if (previousRanks != null) {
         ranks.and(previousRanks);
       }
       if (ranks.isEmpty()) {
         return ranges;
       }
-      matchingRanks[comparison.keyIndex()] = ranks;
+      matchingRanks[condition.keyIndex()] = ranks;
     }
     for (int level = 0; level < sortOrder.length; level++) {
       if (matchingRanks[sortOrder[level]] != null || groupKeys.get(sortOrder[level])) {

@@ -167,11 +167,11 @@ public final class SortedRun {
   }
 
   /**
-   * Returns the rows that satisfy all {@code comparisons}, as ranges within which the keys with an
+   * Returns the rows that satisfy all {@code conditions}, as ranges within which the keys with an
    * index in {@code groupKeys} are constant.
    */
-  public RowRanges findRanges(List<KeyComparison> comparisons, BitSet groupKeys) {
-    return new SkipScan(keys, sortOrder, firstKeyEnds, groupKeys).findRanges(comparisons, rowCount);
+  public RowRanges findRanges(List<? extends KeyCondition> conditions, BitSet groupKeys) {
+    return new SkipScan(keys, sortOrder, firstKeyEnds, groupKeys).findRanges(conditions, rowCount);
   }
 
   /**

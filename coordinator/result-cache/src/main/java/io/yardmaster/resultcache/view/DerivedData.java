@@ -1,26 +1,22 @@
 package io.yardmaster.resultcache.view;
 
-import io.yardmaster.admission.RequestControl;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -74,9 +70,9 @@ public final class DerivedData {
 
   private final Budget memory;
   private final Cache<Object, Slot> slots;
-  
-/** For each slot in use, completes when the last of its queued uses ends. */
-private final Map<Object, CompletableFuture<Boolean>> lastUses = new ConcurrentHashMap<>();
+
+  /** For each slot in use, completes when the last of its queued uses ends. */
+  private final Map<Object, CompletableFuture<Boolean>> lastUses = new ConcurrentHashMap<>();
 
   public DerivedData(Budget memory) {
     this.memory = memory;
@@ -94,13 +90,20 @@ private final Map<Object, CompletableFuture<Boolean>> lastUses = new ConcurrentH
   /** Uses of one slot take turns, so that concurrent queries compute a large value once. */
   <T> T useValues(Object slotKey, Function<Values, T> action) {
     CompletableFuture<Boolean> end = new CompletableFuture<>();
-CompletableFuture<Boolean> previousEnd = lastUses.put(slotKey, end);
-try {
-if (previousEnd != null) {
-RequestControl.findCurrent().ifPresent(control -> {
-var _ = control.awaitResult(previousEnd.copy().completeOnTimeout(false, WAIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
-});
-}
+    CompletableFuture<Boolean> previousEnd = lastUses.put(slotKey, end);
+    try {
+      if (previousEnd != null) {
+        RequestControl.findCurrent()
+            .ifPresent(
+                control -> {
+                  var _ =
+                      control.awaitResult(
+                          previousEnd
+                              .copy()
+                              .completeOnTimeout(
+                                  false, WAIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+                });
+      }
       Values values = new Values();
       requireNonNullElse(slots.getIfPresent(slotKey), Slot.EMPTY)
           .values()
@@ -114,7 +117,7 @@ var _ = control.awaitResult(previousEnd.copy().completeOnTimeout(false, WAIT_TIM
       return result;
     } finally {
       lastUses.remove(slotKey, end);
-end.complete(true);
+      end.complete(true);
     }
   }
 

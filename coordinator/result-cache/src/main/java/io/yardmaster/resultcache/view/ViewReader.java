@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.view;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.yardmaster.engine.expression.Expr;
@@ -8,11 +9,16 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.resultcache.run.KeyComparison;
+import io.yardmaster.resultcache.run.KeyCondition;
+import io.yardmaster.resultcache.run.KeyPredicate;
 import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the view for a grouping under a {@link FilterSplit}, and selects rows of its states. */
@@ -20,9 +26,9 @@ final class ViewReader {
   private final ViewDefinition view;
   private final List<Expr> keys;
   private final List<Expr> pulledUpConjuncts;
-  private final List<KeyComparison> comparisons = new ArrayList<>();
+  private final List<KeyCondition> conditions = new ArrayList<>();
 
-  /** The pulled-up conjuncts that are not comparisons with literals, over the view's rows. */
+  /** The pulled-up conjuncts that are not among {@link #conditions}, over the view's rows. */
   private final @Nullable RowFilter residualFilter;
 
   /** The index of each group expression among the view's keys. */
@@ -65,9 +71,13 @@ final class ViewReader {
             truncation);
     groupKeys = List.copyOf(Lists.transform(groups, keys::indexOf));
     for (LiteralComparison comparison : literalComparisons) {
-      comparisons.add(
+      conditions.add(
           new KeyComparison(
               keys.indexOf(comparison.operand()), comparison.kind(), comparison.encodeLiterals()));
+    }
+    // An equality may leave far fewer rows than the dictionary of another key has values.
+    if (Iterables.all(literalComparisons, LiteralComparison::isRange)) {
+      residuals.removeIf(this::tryAddKeyPredicate);
     }
     residualFilter =
         residuals.isEmpty()
@@ -132,8 +142,10 @@ final class ViewReader {
   /** Returns whether the selected rows of one run all differ in {@code keyIndexes}. */
   boolean isUniqueBy(List<Integer> keyIndexes) {
     BitSet fixedKeys = toBitSet(keyIndexes);
-    for (KeyComparison comparison : comparisons) {
-      if (comparison.kind() == KeyComparison.Kind.EQUAL && comparison.literals().size() == 1) {
+    for (KeyCondition condition : conditions) {
+      if (condition instanceof KeyComparison comparison
+          && comparison.kind() == KeyComparison.Kind.EQUAL
+          && comparison.literals().size() == 1) {
         fixedKeys.set(comparison.keyIndex());
       }
     }
@@ -141,16 +153,32 @@ final class ViewReader {
   }
 
   /**
-   * Returns the rows that satisfy the comparisons, as ranges in which {@code keyIndexes} are
+   * Returns the rows that satisfy the conditions, as ranges in which {@code keyIndexes} are
    * constant.
    */
   RowRanges findRanges(SortedRun run, List<Integer> keyIndexes) {
-    return run.findRanges(comparisons, toBitSet(keyIndexes));
+    return run.findRanges(conditions, toBitSet(keyIndexes));
   }
 
   /** Applies the pulled-up conjuncts that {@link #findRanges} does not. */
   Batch filterRows(Batch rows) {
     return residualFilter == null ? rows : residualFilter.filter(rows);
+  }
+
+  /** Returns whether {@code conjunct} depends on one key, and has become a condition on it. */
+  private boolean tryAddKeyPredicate(Expr conjunct) {
+    Set<Expr> operands = new HashSet<>(FilterOperands.listOperands(conjunct));
+    if (operands.size() != 1) {
+      return false;
+    }
+    Expr key = Iterables.getOnlyElement(operands);
+    Expr predicate =
+        Expressions.replaceParts(conjunct, Map.of(key, new Expr.ColumnReference(0, key.type())));
+    conditions.add(
+        new KeyPredicate(
+            keys.indexOf(key),
+            InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type()))));
+    return true;
   }
 
   private static BitSet toBitSet(List<Integer> indexes) {
