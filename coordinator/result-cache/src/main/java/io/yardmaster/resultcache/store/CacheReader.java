@@ -10,6 +10,7 @@ import io.yardmaster.resultcache.view.ViewDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,9 @@ public final class CacheReader implements AutoCloseable {
   private final List<CacheEntry.Claim> ownedClaims = new ArrayList<>();
   private final List<CacheEntry> missedEntries = new ArrayList<>();
   private long missedCost;
+
+  /** A query that looks an entry up again adds no demand. */
+  private final Map<CacheEntry, Long> maxLagNanosByEntry = new HashMap<>();
 
   /** Has the versions at which maintained entries are built. */
   private MetadataImage buildImage;
@@ -254,7 +258,10 @@ public final class CacheReader implements AutoCloseable {
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
     if (!state.isDone() && entry.isMaintained()) {
-      state = limitLag(state, entry, computeMaxLagNanos(entry, tablets, savedNanos));
+      long maxLagNanos =
+          maxLagNanosByEntry.computeIfAbsent(
+              entry, _ -> computeMaxLagNanos(entry, tablets, savedNanos));
+      state = limitLag(state, entry, maxLagNanos);
     }
     if (!state.isDone()) {
       account.beginWait(savedNanos);
