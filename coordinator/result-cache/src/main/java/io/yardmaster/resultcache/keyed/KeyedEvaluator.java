@@ -44,7 +44,7 @@ final class KeyedEvaluator implements AutoCloseable {
 
   /** Returns the rows of the view's plan. Their memory is reserved until this is closed. */
   List<Batch> evaluateKeys(KeySet keys) {
-    return evaluatePlan(inputs.view().plan(), keys);
+    return inputs.isKnownEmpty() ? List.of() : evaluatePlan(inputs.view().plan(), keys);
   }
 
   @Override

@@ -47,9 +47,29 @@ public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) 
       changedKeys.add(excluded.getColumn(layout.keyIndex()));
       partitions.add(rows.addRows(rows.version(), layout, WeightedRows.negateWeights(excluded)));
     }
+    return withSource(bound.sourceIndex(), partitions);
+  }
+
+  KeyedInputs withSource(int sourceIndex, List<Arrangement> partitions) {
     List<List<Arrangement>> newArrangements = new ArrayList<>(arrangements);
-    newArrangements.set(bound.sourceIndex(), partitions);
+    newArrangements.set(sourceIndex, partitions);
     return new KeyedInputs(view, newArrangements);
+  }
+
+  /** Returns inputs in which a source has only {@code rows}, and so no version. */
+  KeyedInputs withSourceRows(int sourceIndex, Batch rows) {
+    KeyedColumns layout = view.sources().get(sourceIndex).layout();
+    return withSource(
+        sourceIndex,
+        rows.getRowCount() == 0
+            ? List.of()
+            : List.of(new Arrangement(layout, 0, List.of(HashRun.ofRows(layout, List.of(rows))))));
+  }
+
+  /** Returns true if the plan has no rows because a source has none. */
+  boolean isKnownEmpty() {
+    return IntStream.range(0, arrangements.size())
+        .anyMatch(index -> arrangements.get(index).isEmpty() && view.plan().isLinearIn(index));
   }
 
   private Stream<Arrangement> streamSharedArrangements() {

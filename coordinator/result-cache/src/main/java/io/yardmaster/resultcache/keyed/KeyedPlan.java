@@ -15,6 +15,23 @@ import java.util.OptionalInt;
 public sealed interface KeyedPlan {
   List<DataType> types();
 
+  /**
+   * Returns whether each row of the plan stems from one row of the source, whatever its other rows
+   * are. The changed rows of such a source then give the change of the plan.
+   */
+  default boolean isLinearIn(int sourceIndex) {
+    return switch (this) {
+      case Source source -> source.index() == sourceIndex;
+      case Filter filter -> filter.input().isLinearIn(sourceIndex);
+      case Project project -> project.input().isLinearIn(sourceIndex);
+      case Join join ->
+          join.left().isLinearIn(sourceIndex)
+              || (join.join().getKind() == PlanNode.Join.Kind.INNER
+                  && join.right().isLinearIn(sourceIndex));
+      case FirstRow _, Aggregate _ -> false;
+    };
+  }
+
   /** All rows of the source with this index in {@link KeyedView#sources}. */
   record Source(int index, List<DataType> types) implements KeyedPlan {}
 

@@ -15,7 +15,6 @@ import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewState;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,13 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
 
   private static final int MAX_INDEX_ROW_COUNT = 100_000;
   private static final int MAX_FILTERED_KEY_COUNT = 20_000;
+  private static final long MAX_FILTERED_BUILDER_BYTES = 8 << 20;
+
+  /**
+   * The plan's rows of {@code keys} in {@code before} are removed, and those in {@code after}
+   * added.
+   */
+  private record Change(KeyedInputs before, KeyedInputs after, KeySet keys) {}
 
   public long getRetainedBytes() {
     return outerStates.values().stream().mapToLong(ViewState::getRetainedBytes).sum();
@@ -55,26 +61,19 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
    */
   public KeyedState applyDeltas(
       KeyedInputs target, List<List<Delta>> deltasBySource, MemoryPool memory) {
-    List<Vector> changedKeys = new ArrayList<>();
-    for (int index = 0; index < deltasBySource.size(); index++) {
-      KeyedView.Source source = inputs.view().sources().get(index);
-      // An upsert that changes none of the source's columns cancels here.
-      Vector keys =
-          WeightedRows.sumDeltas(deltasBySource.get(index), source.layout().getTypes())
-              .getColumn(source.layout().keyIndex());
-      switch (source.role()) {
-        case SHARED -> changedKeys.add(keys);
-        case DIMENSION -> {
-          // A row that referred to these keys only in the old version has changed itself.
-          RowLimit limit = new RowLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT);
-          target
-              .readKeys(index + 1, KeySet.ofKeys(List.of(keys)), limit)
-              .forEach(rows -> changedKeys.add(rows.getColumn(0)));
+    // One source changes at a time. Dimensions are last, when their indexes match the other
+    // sources.
+    List<Change> changes = new ArrayList<>();
+    KeyedInputs current = inputs;
+    for (KeyedView.Role role : List.of(KeyedView.Role.SHARED, KeyedView.Role.DIMENSION)) {
+      for (int index = 0; index < deltasBySource.size(); index++) {
+        if (inputs.view().sources().get(index).role() == role) {
+          changes.add(createChange(current, target, index, deltasBySource.get(index)));
+          current = current.withSource(index, target.arrangements().get(index));
         }
-        case INDEX -> {}
       }
     }
-    return changeKeys(target, KeySet.ofKeys(changedKeys), memory);
+    return applyChanges(target, changes, memory);
   }
 
   /** Returns the state as if the rows that {@code bounds} exclude had been deleted. */
@@ -85,7 +84,8 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
     for (KeyedView.UpperBound bound : bounds) {
       target = target.excludeRows(bound, limit, changedKeys);
     }
-    return changeKeys(target, KeySet.ofKeys(changedKeys), memory);
+    return applyChanges(
+        target, List.of(new Change(inputs, target, KeySet.ofKeys(changedKeys))), memory);
   }
 
   /**
@@ -105,7 +105,7 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
     KeySet keys =
         KeySet.ofKeys(Lists.transform(indexRows, rows -> predicate.filter(rows).getColumn(0)));
     new RowLimit(MAX_FILTERED_KEY_COUNT).addRows(keys.countKeys());
-    OuterViewBuild build = new OuterViewBuild(inputs, views, memory);
+    OuterViewBuild build = new OuterViewBuild(inputs, views, memory, MAX_FILTERED_BUILDER_BYTES);
     keys.splitKeys(KEYS_PER_EVALUATION).forEach(build::addKeys);
     return build.finishStates();
   }
@@ -120,39 +120,53 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
         .toList();
   }
 
-  private KeyedState changeKeys(KeyedInputs target, KeySet keys, MemoryPool memory) {
+  /** Returns the step in which one source of {@code current} becomes that of {@code target}. */
+  private static Change createChange(
+      KeyedInputs current, KeyedInputs target, int sourceIndex, List<Delta> deltas) {
+    KeyedView.Source source = current.view().sources().get(sourceIndex);
+    // An upsert that changes none of the source's columns cancels here.
+    Batch rows = WeightedRows.sumDeltas(deltas, source.layout().getTypes());
+    KeySet keys = KeySet.ofKeys(List.of(rows.getColumn(source.layout().keyIndex())));
+    if (source.role() == KeyedView.Role.DIMENSION) {
+      RowLimit limit = new RowLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT);
+      List<Batch> references = target.readKeys(sourceIndex + 1, keys, limit);
+      keys = KeySet.ofKeys(Lists.transform(references, batch -> batch.getColumn(0)));
+    } else if (current.view().plan().isLinearIn(sourceIndex)) {
+      return new Change(
+          current.withSourceRows(sourceIndex, WeightedRows.expandRows(rows, -1)),
+          current.withSourceRows(sourceIndex, WeightedRows.expandRows(rows, 1)),
+          keys);
+    }
+    return new Change(
+        current, current.withSource(sourceIndex, target.arrangements().get(sourceIndex)), keys);
+  }
+
+  private KeyedState applyChanges(KeyedInputs target, List<Change> changes, MemoryPool memory) {
     Map<HashCode, ViewState> states = new LinkedHashMap<>(outerStates);
-    List<Batch> changes = new ArrayList<>();
-    long bufferedRowCount = 0;
-    Iterator<KeySet> parts = keys.splitKeys(KEYS_PER_EVALUATION).iterator();
+    List<Batch> buffer = new ArrayList<>();
     MemoryReservation bufferMemory = memory.createReservation();
-    long bufferedBytes = 0;
     try {
-      while (parts.hasNext() && !states.isEmpty()) {
-        Batch change = computeChange(target, parts.next(), memory);
-        changes.add(change);
-        bufferedRowCount += change.getRowCount();
-        bufferedBytes += change.getRetainedBytes();
-        bufferMemory.resize(bufferedBytes);
-        if (bufferedRowCount > MAX_BUFFERED_ROW_COUNT || !parts.hasNext()) {
-          advanceStates(states, changes, memory);
-          changes.clear();
-          bufferedRowCount = 0;
-          bufferedBytes = 0;
+      for (Change change : states.isEmpty() ? List.<Change>of() : changes) {
+        for (KeySet keys : change.keys().splitKeys(KEYS_PER_EVALUATION)) {
+          buffer.add(computeDifference(change, keys, memory));
+          bufferMemory.resize(buffer.stream().mapToLong(Batch::getRetainedBytes).sum());
+          if (buffer.stream().mapToLong(Batch::getRowCount).sum() > MAX_BUFFERED_ROW_COUNT) {
+            advanceStates(states, buffer, memory);
+            buffer.clear();
+          }
         }
       }
+      advanceStates(states, buffer, memory);
     } finally {
       bufferMemory.release();
     }
     return new KeyedState(target, ImmutableMap.copyOf(states));
   }
 
-  /**
-   * Returns the weighted rows by which the plan's rows for {@code keys} differ in {@code target}.
-   */
-  private Batch computeChange(KeyedInputs target, KeySet keys, MemoryPool memory) {
-    try (KeyedEvaluator before = new KeyedEvaluator(inputs, memory);
-        KeyedEvaluator after = new KeyedEvaluator(target, memory)) {
+  /** Returns the weighted rows that {@code change} adds to the plan's rows for {@code keys}. */
+  private Batch computeDifference(Change change, KeySet keys, MemoryPool memory) {
+    try (KeyedEvaluator before = new KeyedEvaluator(change.before(), memory);
+        KeyedEvaluator after = new KeyedEvaluator(change.after(), memory)) {
       List<Batch> batches = new ArrayList<>();
       before.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, -1)));
       after.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, 1)));

@@ -23,16 +23,16 @@ public final class OuterViewBuild {
 
   private static final int ROWS_PER_STEP = 1 << 14;
 
-  /** About half a million groups. */
-  public static final long MAX_BUILDER_BYTES = 64 << 20;
-
   private final KeyedInputs inputs;
   private final List<ViewDefinition> views;
   private final List<InputRowsBuilder> builders;
   private final MemoryPool memory;
+  private final long maxBuilderBytes;
   private final int prefixBits;
 
-  public OuterViewBuild(KeyedInputs inputs, List<ViewDefinition> views, MemoryPool memory) {
+  public OuterViewBuild(
+      KeyedInputs inputs, List<ViewDefinition> views, MemoryPool memory, long maxBuilderBytes) {
+    this.maxBuilderBytes = maxBuilderBytes;
     this.inputs = inputs;
     this.views = views;
     this.builders = views.stream().map(InputRowsBuilder::new).toList();
@@ -65,7 +65,7 @@ public final class OuterViewBuild {
       }
     }
     long byteCount = getRetainedBytes();
-    if (byteCount > MAX_BUILDER_BYTES) {
+    if (byteCount > maxBuilderBytes) {
       throw new OversizedViewException(byteCount);
     }
   }

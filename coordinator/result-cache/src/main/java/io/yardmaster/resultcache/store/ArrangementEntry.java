@@ -94,7 +94,8 @@ final class ArrangementEntry {
   }
 
   /** Returns the rows at {@code version}, with at least the columns of {@code layout}. */
-  CompletableFuture<Arrangement> readVersion(long version, KeyedColumns layout) {
+  CompletableFuture<Arrangement> readVersion(
+      long version, KeyedColumns layout, @Nullable Arrangement previous) {
     Arrangement base = getNewest();
     if (base == null || !base.layout().containsColumns(layout)) {
       return KeyedServices.createFailure("partitionId=%d has no arrangement", partitionId);
@@ -104,9 +105,15 @@ final class ArrangementEntry {
     }
     Executor executor = services.entries.executor();
     if (version < base.version()) {
+      // The queries that waited for a build would otherwise each revert all versions since.
+      Arrangement closest =
+          previous != null && Math.abs(previous.version() - version) < base.version() - version
+              ? previous
+              : base;
       return services
-          .readDeltas(partitionId, base.version(), version, layout.columns())
-          .thenApplyAsync(deltas -> base.applyDeltas(version, layout, deltas), executor);
+          .readDeltas(partitionId, closest.version(), version, layout.columns())
+          .thenApplyAsync(
+              deltas -> closest.applyDeltas(version, layout, deltas).mergeSmallRuns(), executor);
     }
     return services
         .readDeltas(partitionId, base.version(), version, base.layout().columns())
@@ -127,7 +134,7 @@ final class ArrangementEntry {
       return;
     }
     if (partition.visibleVersion() > base.version()) {
-      var _ = readVersion(partition.visibleVersion(), base.layout());
+      var _ = readVersion(partition.visibleVersion(), base.layout(), null);
     }
     List<HashRun> dueRuns = base.findLargeMerge();
     if (!dueRuns.isEmpty() && !isMerging.getAndSet(true)) {

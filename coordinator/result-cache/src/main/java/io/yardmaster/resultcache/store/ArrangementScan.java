@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one {@link Arrangement} from the storage nodes, in steps that wait in the build queue. */
 final class ArrangementScan {
-  /** One thread compresses about as many rows as one node streams. */
-  private static final int MAX_RUNNING_STEP_COUNT = 3;
+  /** A step that starts late may find that the nodes no longer have the version. */
+  private static final int MAX_RUNNING_STEP_COUNT = 8;
 
-  private static final int ROWS_PER_RUN = 1 << 17;
-  private static final long MAX_BUFFERED_BYTES = 16 << 20;
+  private static final int ROWS_PER_RUN = 1 << 16;
+  private static final long MAX_BUFFERED_BYTES = 4 << 20;
 
   private final KeyedServices services;
   private final KeyedColumns layout;

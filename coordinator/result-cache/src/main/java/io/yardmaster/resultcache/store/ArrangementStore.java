@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The arrangements of all keyed views. One stays for as long as a view reads it. Thread-safe. */
 final class ArrangementStore {
@@ -81,38 +82,51 @@ final class ArrangementStore {
   }
 
   /**
-   * Scans the missing arrangements, one after another, so that the first that does not fit ends it.
+   * Scans the missing arrangements: the sources in parallel, and the partitions of each in turn.
    */
   CompletableFuture<?> buildInputs(KeyedView view, LongConsumer spentNanos) {
-    CompletableFuture<?> builds = CompletableFuture.allOf();
+    List<CompletableFuture<?>> sources = new ArrayList<>();
     for (KeyedView.Source source : view.sources()) {
+      CompletableFuture<?> builds = CompletableFuture.allOf();
       for (long partitionId : source.partitionIds()) {
         builds =
             builds.thenComposeAsync(
-                _ -> {
-                  recordUses(view);
-                  return getEntry(source, partitionId)
-                      .buildColumns(
-                          source.layout(),
-                          () -> listRequestedColumns(source),
-                          this::createScanner,
-                          spentNanos);
-                },
+                _ ->
+                    getEntry(source, partitionId)
+                        .buildColumns(
+                            source.layout(),
+                            () -> listRequestedColumns(source),
+                            this::createScanner,
+                            spentNanos),
                 services.entries.executor());
       }
+      sources.add(builds);
     }
-    return builds;
+    return CompletableFuture.allOf(sources.toArray(CompletableFuture[]::new));
   }
 
-  /** Returns the inputs at the versions of {@code image}, which must have their partitions. */
-  CompletableFuture<KeyedInputs> readInputs(KeyedView view, MetadataImage image) {
+  /**
+   * Returns the inputs at the versions of {@code image}, which must have their partitions.
+   *
+   * @param previous inputs of {@code view} that may be closer to those versions than the stored
+   *     ones
+   */
+  CompletableFuture<KeyedInputs> readInputs(
+      KeyedView view, MetadataImage image, @Nullable KeyedInputs previous) {
     List<CompletableFuture<List<Arrangement>>> sources = new ArrayList<>();
     for (KeyedView.Source source : view.sources()) {
       List<CompletableFuture<Arrangement>> partitions = new ArrayList<>();
       for (long partitionId : source.partitionIds()) {
+        Arrangement previousRows =
+            previous == null
+                ? null
+                : previous.arrangements().get(sources.size()).get(partitions.size());
         partitions.add(
             getEntry(source, partitionId)
-                .readVersion(image.getPartition(partitionId).visibleVersion(), source.layout()));
+                .readVersion(
+                    image.getPartition(partitionId).visibleVersion(),
+                    source.layout(),
+                    previousRows));
       }
       sources.add(KeyedServices.collectResults(partitions));
     }

@@ -49,7 +49,7 @@ final class KeyedBuild {
   CompletableFuture<KeyedState> computeState(MetadataImage image) {
     return arrangements
         .buildInputs(view, spentNanos::addAndGet)
-        .thenCompose(_ -> arrangements.readInputs(view, image))
+        .thenCompose(_ -> arrangements.readInputs(view, image, null))
         .thenCompose(this::buildOuterViews)
         .whenComplete((_, _) -> releaseMemory());
   }
@@ -58,7 +58,12 @@ final class KeyedBuild {
     if (inputs.hasTooFewKeys()) {
       return KeyedServices.createFailure("The key of a keyed view has too few distinct values");
     }
-    OuterViewBuild build = new OuterViewBuild(inputs, definitions, services.workingMemory);
+    OuterViewBuild build =
+        new OuterViewBuild(
+            inputs,
+            definitions,
+            services.workingMemory,
+            services.entries.mergeMemory().getLimit() / 6);
     return services
         .runSteps(
             build.getStepCount(),

@@ -1,7 +1,9 @@
 package io.yardmaster.resultcache.store;
 
+import com.google.common.collect.Comparators;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.keyed.KeyedView;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ final class KeyedCosts {
 
   /** Shuffles report no CPU time, so a miss is assumed to keep at most this many cores busy. */
   private static final long CORES_PER_MISS = 8;
+
+  /** A query rather waits for this multiple of its own cost than add a large join to the nodes. */
+  private static final long WAIT_PER_MISS = 4;
 
   private static final long ARRANGEMENT_NANOS_PER_ROW = 500;
   private static final long OUTER_VIEW_NANOS_PER_ROW = 150;
@@ -77,8 +82,17 @@ final class KeyedCosts {
     return account.canAffordBuild() && missingBytes <= services.getFreeBytes();
   }
 
+  /**
+   * Scans beside the build would delay it on the nodes, and all views that share its arrangements.
+   */
   boolean shouldAwaitBuild(MetadataImage image) {
-    return account.shouldAwaitBuild(estimateMissNanos(image));
+    return account.shouldAwaitBuild(WAIT_PER_MISS * estimateMissNanos(image));
+  }
+
+  /** Returns for how long a query waits for the changes that precede its own. */
+  Duration getMaxLag(MetadataImage image) {
+    return Comparators.max(
+        services.entries.maxLag(), Duration.ofNanos(WAIT_PER_MISS * estimateMissNanos(image)));
   }
 
   void recordBuild(boolean isFirstBuild, long spentNanos, @Nullable Throwable failure) {

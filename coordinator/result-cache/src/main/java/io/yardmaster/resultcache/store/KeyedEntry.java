@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,7 @@ final class KeyedEntry {
   private final ArrangementStore arrangements;
   private final KeyedCosts costs;
   private final KeyedServices.RetainedMemory memory;
+  private final AtomicBoolean isCompacting = new AtomicBoolean();
 
   // Guarded by this.
   private final Map<HashCode, OuterView> outerViews = new LinkedHashMap<>();
@@ -131,6 +134,12 @@ final class KeyedEntry {
     }
   }
 
+  synchronized boolean hasRejectedView(List<ViewDefinition> definitions) {
+    return definitions.stream()
+        .map(definition -> outerViews.get(definition.getFingerprint()))
+        .anyMatch(outer -> outer != null && outer.isRejected);
+  }
+
   synchronized void rejectViews(List<ViewDefinition> definitions) {
     for (ViewDefinition definition : definitions) {
       OuterView outer = outerViews.get(definition.getFingerprint());
@@ -164,18 +173,24 @@ final class KeyedEntry {
       return true;
     }
     if (queue.isIdle()) {
-      var _ = queue.readState(readInputs(image));
+      var _ = queue.readState(readInputs(image, null));
     }
-    compactStates(queue, state);
+    if (!isCompacting.getAndSet(true)) {
+      try {
+        compactStates(queue, state);
+      } finally {
+        isCompacting.set(false);
+      }
+    }
     planNextPanes(image).ifPresent(Runnable::run);
     return true;
   }
 
   /** A failure means that an arrangement is lost, so the next miss must build it again. */
-  CompletableFuture<KeyedInputs> readInputs(MetadataImage image) {
+  CompletableFuture<KeyedInputs> readInputs(MetadataImage image, @Nullable KeyedInputs previous) {
     KeyedStateQueue queue = findFirstQueue();
     return arrangements
-        .readInputs(view, image)
+        .readInputs(view, image, previous)
         .whenComplete(
             (_, failure) -> {
               if (failure != null && !arrangements.hasInputs(view)) {
@@ -207,7 +222,7 @@ final class KeyedEntry {
       outer.lastUseNanos = nowNanos;
       needed.add(outer);
     }
-    if (needed.stream().anyMatch(outer -> outer.isRejected)) {
+    if (hasRejectedView(definitions)) {
       needed.forEach(this::releaseState);
       return new Access.Skip();
     }
@@ -291,7 +306,9 @@ final class KeyedEntry {
                   (state, failure) -> {
                     costs.recordBuild(isFirstBuild, build.getSpentNanos(), failure);
                     if (failure != null) {
-                      logger.debug("Cannot build a keyed view", failure);
+                      logger.info(
+                          "Cannot build a keyed view: {}",
+                          Throwables.getRootCause(failure).toString());
                       if (KeyedBuild.isOversized(failure)) {
                         rejectViews(definitions);
                       }

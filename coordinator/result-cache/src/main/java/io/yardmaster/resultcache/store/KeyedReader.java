@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.store;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.admission.MemoryShare;
@@ -114,7 +113,7 @@ public final class KeyedReader {
       }
       KeyedState state = awaitState(entry, queues, lookup.getViews());
       if (state == null) {
-        return Outcome.SCAN;
+        return entry.hasRejectedView(lookup.getViews()) ? Outcome.NEXT : Outcome.SCAN;
       }
       switch (computeAnswer(state, request, lookup)) {
         case Answer.Rows(Batch rows) -> {
@@ -211,23 +210,29 @@ public final class KeyedReader {
   /** Returns a state with at most {@code views}, or null if a queue fails or lags. */
   private @Nullable KeyedState awaitState(
       KeyedEntry entry, Set<KeyedStateQueue> queues, List<ViewDefinition> views) {
-    // Only a finished first build has its arrangements. Those of a later one are read at once.
-    CompletableFuture<?> builds =
-        CompletableFuture.allOf(
-            queues.stream().map(KeyedStateQueue::getBuildEnd).toArray(CompletableFuture[]::new));
+    // Only a finished first build has its arrangements. Otherwise they are read while they are new.
     CompletableFuture<KeyedInputs> inputs =
-        entry.hasStates()
-            ? entry.readInputs(image)
-            : builds.thenCompose(_ -> entry.readInputs(image));
+        entry.hasStates() ? entry.readInputs(image, null) : null;
+    List<CompletableFuture<KeyedState>> reads = new ArrayList<>();
+    for (KeyedStateQueue queue : queues) {
+      reads.add(
+          inputs != null
+              ? queue.readState(inputs)
+              : queue.readState(previous -> entry.readInputs(image, previous)));
+    }
     CompletableFuture<List<KeyedState>> result =
-        KeyedServices.collectResults(queues.stream().map(queue -> queue.readState(inputs)).toList())
-            .exceptionally(_ -> List.of());
+        KeyedServices.collectResults(reads).exceptionally(_ -> List.of());
     if (!result.isDone()) {
-      Duration maxLag =
-          Comparators.max(
-              services.entries.maxLag(),
-              Duration.ofNanos(entry.getCosts().estimateMissNanos(image)));
-      var _ = builds.thenRun(() -> expireAfter(result, maxLag));
+      // The changes that arrive during a build take at most as long again.
+      long startNanos = services.getNanoTime();
+      Duration maxLag = entry.getCosts().getMaxLag(image);
+      var _ =
+          CompletableFuture.allOf(
+                  queues.stream()
+                      .map(KeyedStateQueue::getBuildEnd)
+                      .toArray(CompletableFuture[]::new))
+              .thenRun(
+                  () -> expireAfter(result, maxLag.plusNanos(services.getNanoTime() - startNanos)));
     }
     List<KeyedState> states = control.awaitResult(result);
     if (states.isEmpty()) {

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -25,14 +26,18 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One {@link KeyedState}, and the tasks that move it to the versions of queries, one at a time and
  * in the order of their arrival. The first task is its build. Thread-safe.
  */
 final class KeyedStateQueue {
+  private static final Logger logger = LoggerFactory.getLogger(KeyedStateQueue.class);
+
   /** With more, the queue lags so far that a further query would scan anyway. */
-  private static final int MAX_TASK_COUNT = 256;
+  private static final int MAX_TASK_COUNT = 2_048;
 
   private final KeyedServices services;
   private final CostAccount account;
@@ -79,15 +84,23 @@ final class KeyedStateQueue {
    */
   CompletableFuture<KeyedState> readState(CompletableFuture<KeyedInputs> target) {
     KeyedState current = state;
-    if (current != null
-        && target.state() == Future.State.SUCCESS
-        && target.resultNow().listVersions().equals(current.inputs().listVersions())) {
-      return completedFuture(current);
-    }
+    return current != null
+            && target.state() == Future.State.SUCCESS
+            && target.resultNow().listVersions().equals(current.inputs().listVersions())
+        ? completedFuture(current)
+        : readState(_ -> target);
+  }
+
+  /**
+   * The same for a target that is derived from the stored inputs, when the task's turn has come.
+   */
+  CompletableFuture<KeyedState> readState(
+      Function<KeyedInputs, CompletableFuture<KeyedInputs>> target) {
     if (taskCount.get() >= MAX_TASK_COUNT) {
       return KeyedServices.createFailure("A keyed view has taskCount=%d", MAX_TASK_COUNT);
     }
-    return submitTask(base -> target.thenCompose(inputs -> moveAndStoreState(base, inputs)));
+    return submitTask(
+        base -> target.apply(base.inputs()).thenCompose(inputs -> moveAndStoreState(base, inputs)));
   }
 
   /** Changes the outer views of the stored state. */
@@ -158,6 +171,10 @@ final class KeyedStateQueue {
               CacheMetrics metrics = services.entries.metrics();
               (failure == null ? metrics.advances : metrics.failedAdvances).increment();
               if (!isOlder) {
+                if (failure != null) {
+                  logger.info(
+                      "Dropping a keyed view: {}", Throwables.getRootCause(failure).toString());
+                }
                 storeState(moved);
               }
             });
