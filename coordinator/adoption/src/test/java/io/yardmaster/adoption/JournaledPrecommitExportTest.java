@@ -1,5 +1,6 @@
 package io.yardmaster.adoption;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -154,20 +155,29 @@ class JournaledPrecommitExportTest {
 
   @Test
   @Tag("long")
-  void recoveryFreesLabelOfPrecommitWhoseLogIsGone() throws IOException {
+  void recoveryFindsRelocatedRowsAndFreesLabelOfLostOnes() throws IOException {
     logPrecommit("lost");
+    long relocatedId = logPrecommit("relocated");
     Path manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    // An export before a relocation names a log that is gone, and not the one with the copy.
     ManifestEditor editor = ManifestEditor.readFile(manifestFile);
-    ((ObjectNode) editor.getLine("transaction", 0).get("extents").get(0)).put("version", 9);
+    for (int index = 0; index < 2; index++) {
+      for (JsonNode extent : editor.getLine("transaction", index).get("extents")) {
+        ((ObjectNode) extent).put("redo_log_txn_id", 1).put("partition_id", 1);
+      }
+    }
+    editor.getLine("transaction", 0).put("stream_id", 1);
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + editor.writeFile(manifestFile)).requireSuccess();
 
-    assertRefused(
-        fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
+    assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+    fixture.runCommand("export --output " + fixture.resolveFile("later.jsonl")).requireSuccess();
 
     assertThat(fixture.getClient().fetchLoadState("freight", "lost")).isEqualTo("UNKNOWN");
+    assertThat(finishLoad(relocatedId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events")).hasSize(LOGGED_ROW_COUNT);
   }
 
   private long logPrecommit(String label) {

@@ -248,9 +248,9 @@ public final class Load implements AutoCloseable {
       finishChunk();
     }
     PartitionedRows rows = buffer.takeRows();
-    if (twoPhaseRows.mayOverflowSum(lookup, converter.getSchema(), rows)) {
+    if (twoPhaseRows.needsStaging(lookup, converter.getSchema(), rows)) {
       twoPhaseRows.takeRows(this::writeOrDeferChunk);
-      writeOrDeferChunk(rows);
+      rows.split(converter.getSchema(), memory.getMaxChunkBytes()).forEach(this::writeOrDeferChunk);
       rows = buffer.takeRows();
     }
     if (stream == null

@@ -57,13 +57,17 @@ final class TwoPhaseRows implements AutoCloseable {
     return true;
   }
 
-  /** Returns whether rows are logged, and the sums of these and {@code lastRows} need a lookup. */
-  boolean mayOverflowSum(KeyLookup lookup, WriteSchema schema, PartitionedRows lastRows) {
+  /**
+   * Returns whether rows are logged, and together with {@code lastRows} they are too large, or their
+   * sums need a lookup.
+   */
+  boolean needsStaging(KeyLookup lookup, WriteSchema schema, PartitionedRows lastRows) {
     return log != null
-        && lookup.mayOverflowSum(
-            log.getEffects()
-                .plus(WriteEffects.ofRows(schema, lastRows, lookup.context().getImage()))
-                .sumBounds());
+        && (!store.canLogRows(log.getRowBytes() + lastRows.byteCount())
+            || lookup.mayOverflowSum(
+                log.getEffects()
+                    .plus(WriteEffects.ofRows(schema, lastRows, lookup.context().getImage()))
+                    .sumBounds()));
   }
 
   /** Passes the logged rows on in order, and forgets them. {@code consumer} may log new ones. */

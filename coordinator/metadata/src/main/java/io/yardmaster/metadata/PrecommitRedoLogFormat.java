@@ -1,5 +1,7 @@
 package io.yardmaster.metadata;
 
+import java.util.Set;
+import java.util.TreeSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -135,6 +137,22 @@ public final class PrecommitRedoLogFormat {
         .addAllColumns(Lists.transform(COLUMNS, ColumnDefinition::getColumn))
         .setPredicate(predicate)
         .build();
+  }
+
+  /** Returns a scan whose result {@link #decodeStreamIds} takes. */
+  public static PlanNode.Scan createStreamIdScan() {
+    return PlanNode.Scan.newBuilder().addColumns(COLUMNS.getFirst().getColumn()).build();
+  }
+
+  public static Set<Long> decodeStreamIds(List<ColumnBatch> batches) {
+    Set<Long> streamIds = new TreeSet<>();
+    for (ColumnBatch batch : batches) {
+      ByteBuffer values = wrapBytes(batch.getColumns(0).getValues());
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        streamIds.add(values.getLong());
+      }
+    }
+    return streamIds;
   }
 
   /** Returns a request for {@code scan} of one replica, without its query id and timeout. */

@@ -45,6 +45,16 @@ public final class SharedRedoLogs {
                         .isPresent());
   }
 
+  /** Its writer is gone, so it is sealed. An import counts its references. */
+  public static PrecommitRedoLog describeAdoptedLog(long txnId, long partitionId) {
+    return PrecommitRedoLog.newBuilder()
+        .setTxnId(txnId)
+        .setPartitionId(partitionId)
+        .setIsShared(true)
+        .setIsSealed(true)
+        .build();
+  }
+
   /** Returns the size of the stream. */
   public static long sumBytes(LoggedRows rows) {
     return rows.getExtentsList().stream().mapToLong(LoggedRows.Extent::getByteCount).sum();

@@ -1,5 +1,6 @@
 package io.yardmaster.metadata;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.protocol.ColumnBatch;
@@ -18,8 +19,8 @@ public final class StreamAssembler {
     this.byteOffset = byteOffset;
   }
 
-  public void addPage(Page page) {
-    for (ColumnBatch batch : page.getBatchesList()) {
+  public void addBatches(List<ColumnBatch> batches) {
+    for (ColumnBatch batch : batches) {
       for (Segment segment : PrecommitRedoLogFormat.decodeSegments(batch)) {
         dataByOffset.put(segment.byteOffset(), segment.data());
       }

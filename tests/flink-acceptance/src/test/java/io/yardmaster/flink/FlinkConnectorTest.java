@@ -95,10 +95,10 @@ class FlinkConnectorTest {
             new RowFormatter("{\"id\":%d}", failureRequest),
             Map.of("format", "json", "read_json_by_line", "true", "compress_type", "gz"));
     try {
-      awaitMoreRows(client, "task_failure");
+      awaitMoreRows(client, "task_failure", WRITER_COUNT);
       Files.createFile(failureRequest.toPath());
       Polling.requireWithin(TIMEOUT, "the task failure", () -> !failureRequest.exists());
-      awaitMoreRows(client, "task_failure");
+      awaitMoreRows(client, "task_failure", WRITER_COUNT);
 
       // One writer commits in order, so not even a transient gap is allowed.
       assertThat(
@@ -115,7 +115,7 @@ class FlinkConnectorTest {
   void loadsEachRowOnceWhenMasterIsKilled() throws Exception {
     RowFormatter formatter = new RowFormatter("%d", directory.resolve("fail").toFile());
     killMasterDuringJob(
-        "master_failure", startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
+        "master_failure", WRITER_COUNT, startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
   }
 
   /** A writer sends about 200 KB in each checkpoint, which waits in a shared redo log. */
@@ -133,7 +133,7 @@ class FlinkConnectorTest {
             new RowFormatter(template, directory.resolve("fail").toFile()),
             Map.of());
 
-    CoordinatorClient survivor = killMasterDuringJob("many_writers", job);
+    CoordinatorClient survivor = killMasterDuringJob("many_writers", shape.parallelism(), job);
 
     assertThat(selectNumber(survivor, "SELECT min(length(payload)) FROM flink.many_writers"))
         .isEqualTo(10_000);
@@ -146,11 +146,11 @@ class FlinkConnectorTest {
 
   /** Cancels {@code job}, and returns a coordinator that was not killed. */
   @CanIgnoreReturnValue
-  private static CoordinatorClient killMasterDuringJob(String table, JobClient job)
+  private static CoordinatorClient killMasterDuringJob(String table, int writerCount, JobClient job)
       throws Exception {
     LocalCluster members = cluster.getCluster();
     try {
-      awaitMoreRows(cluster.getClient(0), table);
+      awaitMoreRows(cluster.getClient(0), table, writerCount);
       Member master = members.waitForMaster();
       CoordinatorClient survivor =
           members.getCoordinators().stream()
@@ -159,7 +159,7 @@ class FlinkConnectorTest {
               .orElseThrow()
               .client();
       members.getProcess(master).kill();
-      awaitMoreRows(survivor, table);
+      awaitMoreRows(survivor, table, writerCount);
 
       assertIdsAreConsecutive(survivor, table);
       assertLoadsShareVersions(survivor, table);
@@ -305,6 +305,8 @@ class FlinkConnectorTest {
             DorisExecutionOptions.builder()
                 .setLabelPrefix("job")
                 .enable2PC()
+                // With the default of 1 MiB, 200 writers exceed the heap of the test.
+                .setBufferSize(64 << 10)
                 .setStreamLoadProp(properties)
                 .build())
         .setSerializer(serializer)
@@ -312,9 +314,9 @@ class FlinkConnectorTest {
   }
 
   /** Waits for three commits of one writer, of which at most two can have been under way before. */
-  private static void awaitMoreRows(CoordinatorClient client, String table) {
+  private static void awaitMoreRows(CoordinatorClient client, String table, int writerCount) {
     // Flink distributes the ids round-robin.
-    String sql = "SELECT count(*) FROM flink.%s WHERE id %% %d = 0".formatted(table, WRITER_COUNT);
+    String sql = "SELECT count(*) FROM flink.%s WHERE id %% %d = 0".formatted(table, writerCount);
     for (int commit = 0; commit < 3; commit++) {
       List<Map<String, String>> previous = client.executeSql(sql);
       Polling.requireWithin(

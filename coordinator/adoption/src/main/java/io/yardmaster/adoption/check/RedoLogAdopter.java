@@ -1,5 +1,7 @@
 package io.yardmaster.adoption.check;
 
+import java.util.Comparator;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -48,17 +50,27 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
     return adopter;
   }
 
+  /** Returns whether reached nodes have all extents of {@code transaction}, which may have none. */
+  boolean hasLoggedRows(UnfinishedTransaction transaction, ClusterState cluster) {
+    return transaction.getLoggedRows().getExtentsList().stream()
+        .allMatch(
+            extent ->
+                extent.getVersion()
+                    <= findVersion(SharedRedoLogs.findRedoLog(cluster, extent).orElseThrow()));
+  }
+
+  /** Returns one copy of each redo log on the nodes. */
+  List<StoredReplica> listNewestCopies() {
+    return replicasByPartitionId.keySet().stream().flatMap(id -> findNewestCopy(id).stream()).toList();
+  }
+
   /** Returns {@code target} without the pre-commits whose logged rows no reached node has. */
   TargetState removeLostPrecommits(
       TargetState target, ClusterState cluster, Consumer<TransactionStatus> onLoss) {
     List<UnfinishedTransaction> keptTransactions = new ArrayList<>();
     Set<Long> lostTxnIds = new HashSet<>(target.lostTxnIds());
     for (UnfinishedTransaction transaction : target.transactions()) {
-      if (transaction.getLoggedRows().getExtentsList().stream()
-          .allMatch(
-              extent ->
-                  extent.getVersion()
-                      <= findVersion(SharedRedoLogs.findRedoLog(cluster, extent).orElseThrow()))) {
+      if (hasLoggedRows(transaction, cluster)) {
         keptTransactions.add(transaction);
       } else {
         lostTxnIds.add(transaction.getStatus().getTxnId());
@@ -93,7 +105,7 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
             requireNonNull(image.catalog().tables().get(transaction.getStatus().getTableId()));
         // Repair completes the copies that are behind. One with a later version would diverge.
         List<StoredReplica> copies =
-            streamIntactCopies(redoLog)
+            streamIntactCopies(redoLog.getPartitionId())
                 .filter(
                     copy ->
                         copy.hasPublished(PrecommitRedoLogs.VERSION)
@@ -121,17 +133,20 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
         image.jobs());
   }
 
-  /** Returns the highest version of a copy without a gap, or 0. */
+  /** Returns 0 if no reached node has a usable copy. */
   private long findVersion(PrecommitRedoLog redoLog) {
-    return streamIntactCopies(redoLog)
-        .map(StoredReplica::info)
-        .filter(info -> info.getContiguousVersion() == info.getMaxVersion())
-        .mapToLong(ReplicaInfo::getMaxVersion)
-        .reduce(0, Math::max);
+    return findNewestCopy(redoLog.getPartitionId()).map(copy -> copy.info().getMaxVersion()).orElse(0L);
   }
 
-  private Stream<StoredReplica> streamIntactCopies(PrecommitRedoLog redoLog) {
-    return replicasByPartitionId.getOrDefault(redoLog.getPartitionId(), List.of()).stream()
+  /** Returns the copy with the highest version among those without a gap. */
+  private Optional<StoredReplica> findNewestCopy(long partitionId) {
+    return streamIntactCopies(partitionId)
+        .filter(copy -> copy.info().getContiguousVersion() == copy.info().getMaxVersion())
+        .max(Comparator.comparingLong(copy -> copy.info().getMaxVersion()));
+  }
+
+  private Stream<StoredReplica> streamIntactCopies(long partitionId) {
+    return replicasByPartitionId.getOrDefault(partitionId, List.of()).stream()
         .filter(copy -> !copy.info().getCorrupt());
   }
 

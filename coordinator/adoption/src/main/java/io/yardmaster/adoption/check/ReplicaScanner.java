@@ -119,11 +119,7 @@ record ReplicaScanner(StorageTier tier, List<ScannedTablet> tablets) {
     long rowCount =
         tablets.stream().mapToLong(tablet -> tablet.replica().info().getRowCount()).sum();
     Duration timeout = MIN_TIMEOUT.plusSeconds(rowCount / MIN_ROWS_PER_SECOND);
-    long queryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    ExecuteFragmentRequest.Builder fragment =
-        ExecuteFragmentRequest.newBuilder()
-            .setQueryId(queryId)
-            .setTimeoutMillis(timeout.toMillis());
+    ExecuteFragmentRequest.Builder fragment = ExecuteFragmentRequest.newBuilder();
     Plan.Builder plan = fragment.getPlanBuilder();
     List<Integer> limitIndexes = new ArrayList<>();
     for (ScannedTablet tablet : tablets) {
@@ -146,13 +142,7 @@ record ReplicaScanner(StorageTier tier, List<ScannedTablet> tablets) {
         .addAllInputs(limitIndexes)
         .setUnionAll(PlanNode.UnionAll.getDefaultInstance());
 
-    List<ColumnBatch> batches =
-        Futures.await(
-            FragmentPages.readAllBatches(
-                fragment,
-                request ->
-                    CompletableFuture.supplyAsync(
-                        () -> tier.callNode(node, request, timeout), Thread::startVirtualThread)));
+    List<ColumnBatch> batches = tier.runFragment(node, fragment, timeout);
     List<DataType> types =
         Stream.concat(columns.stream().map(Column::getType), Stream.of(Types.BIGINT)).toList();
     return Lists.transform(batches, batch -> BatchCodec.decode(batch, types));

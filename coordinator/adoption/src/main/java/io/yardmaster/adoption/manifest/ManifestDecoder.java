@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.metadata.SharedRedoLogs;
 import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -377,16 +378,10 @@ final class ManifestDecoder {
             .build();
   }
 
-  /** Its writer is gone, so it is sealed. An import counts its references. */
   private void addSharedRedoLog(ExtentEntry extent) {
     checkFormat(/* isUsed= */ true, "extents", ManifestLine.LATEST_FORMAT_VERSION);
     PrecommitRedoLog redoLog =
-        PrecommitRedoLog.newBuilder()
-            .setTxnId(checkId("redo_log_txn_id", extent.redoLogTxnId()))
-            .setPartitionId(checkId("partition_id", extent.partitionId()))
-            .setIsShared(true)
-            .setIsSealed(true)
-            .build();
+        SharedRedoLogs.describeAdoptedLog(checkId("redo_log_txn_id", extent.redoLogTxnId()), checkId("partition_id", extent.partitionId()));
     int index = PrecommitRedoLogs.findIndex(cluster, redoLog.getTxnId());
     if (index < 0) {
       cluster = cluster.toBuilder().addPrecommitRedoLogs(-index - 1, redoLog).build();

@@ -1,5 +1,10 @@
 package io.yardmaster.adoption.tier;
 
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.ExecuteFragmentRequest;
+import io.yardmaster.rpc.FragmentPages;
+import io.yardmaster.common.Futures;
+import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -60,6 +65,19 @@ public record StorageTier(StorageClient client, Progress progress) {
                   node.address(), request.getBodyCase(), reply.getStatus(), reply.getMessage()));
     }
     return reply;
+  }
+
+  /** Returns the whole output of {@code fragment}, whose query id and timeout it sets. */
+  public List<ColumnBatch> runFragment(
+      ReachedNode node, ExecuteFragmentRequest.Builder fragment, Duration timeout) {
+    return Futures.await(
+        FragmentPages.readAllBatches(
+            fragment
+                .setQueryId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                .setTimeoutMillis(timeout.toMillis()),
+            request ->
+                CompletableFuture.supplyAsync(
+                    () -> callNode(node, request, timeout), Thread::startVirtualThread)));
   }
 
   /** Runs {@code task} for all nodes concurrently, and returns its results in their order. */

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.rpc.FragmentPages;
+import io.yardmaster.protocol.PlanNode;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
@@ -84,46 +86,27 @@ record ExtentScan(
   /** Returns fewer bytes if the scan fails. */
   private CompletableFuture<ByteString> scanReplica(
       MetadataImage image, long tabletId, Replica source) {
-    Request.Builder request =
-        image
-            .newRequest(source.nodeId())
-            .setExecuteFragment(
-                PrecommitRedoLogFormat.createFragment(
-                        tabletId,
-                        source.id(),
-                        extent.getVersion(),
-                        PrecommitRedoLogFormat.createScan(
-                            streamId, byteOffset, byteOffset + extent.getByteCount()))
-                    .setQueryId(random.nextLong(1, Long.MAX_VALUE))
-                    .setTimeoutMillis(TIMEOUT.toMillis()));
-    long queryId = request.getExecuteFragment().getQueryId();
-    StreamAssembler assembler = new StreamAssembler(byteOffset);
-    return readPages(image, source.nodeId(), queryId, request, assembler)
-        .handle((_, _) -> assembler.takeContiguousBytes());
-  }
-
-  private CompletableFuture<Void> readPages(
-      MetadataImage image,
-      long nodeId,
-      long queryId,
-      Request.Builder request,
-      StreamAssembler assembler) {
-    return context
-        .cluster()
-        .storageClient()
-        .call(image.getNode(nodeId).getAddress(), TrafficClass.QUERY, request.build(), TIMEOUT)
-        .thenComposeAsync(
-            reply -> {
-              FragmentReply fragment =
-                  reply.hasFetchPage() ? reply.getFetchPage() : reply.getExecuteFragment();
-              Page page = fragment.getPage();
-              assembler.addPage(page);
-              if (!fragment.hasPage() || page.getLast()) {
-                return CompletableFuture.allOf();
-              }
-              Request.Builder next = image.newRequest(nodeId);
-              next.getFetchPageBuilder().setQueryId(queryId).setPageIndex(page.getPageIndex() + 1);
-              return readPages(image, nodeId, queryId, next, assembler);
+    PlanNode.Scan scan =
+        PrecommitRedoLogFormat.createScan(streamId, byteOffset, byteOffset + extent.getByteCount());
+    String address = image.getNode(source.nodeId()).getAddress();
+    return FragmentPages.readAllBatches(
+            PrecommitRedoLogFormat.createFragment(tabletId, source.id(), extent.getVersion(), scan)
+                .setQueryId(random.nextLong(1, Long.MAX_VALUE))
+                .setTimeoutMillis(TIMEOUT.toMillis()),
+            request ->
+                context
+                    .cluster()
+                    .storageClient()
+                    .call(
+                        address,
+                        TrafficClass.QUERY,
+                        image.newRequest(source.nodeId()).mergeFrom(request.build()).build(),
+                        TIMEOUT))
+        .handleAsync(
+            (batches, failure) -> {
+              StreamAssembler assembler = new StreamAssembler(byteOffset);
+              assembler.addBatches(failure == null ? batches : List.of());
+              return assembler.takeContiguousBytes();
             },
             context.workers());
   }

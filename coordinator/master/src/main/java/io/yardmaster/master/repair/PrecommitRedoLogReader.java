@@ -94,7 +94,7 @@ final class PrecommitRedoLogReader {
 
     private void addPage(FragmentReply reply) {
       Page page = reply.getPage();
-      assembler.addPage(page);
+      assembler.addBatches(page.getBatchesList());
       if (reply.hasPage() && !page.getLast()) {
         Request.Builder request = masterContext.newRequest(source.nodeId());
         request.getFetchPageBuilder().setQueryId(queryId).setPageIndex(page.getPageIndex() + 1);
