@@ -1,9 +1,9 @@
 package io.yardmaster.adoption;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.Member;
@@ -171,7 +171,8 @@ class JournaledPrecommitExportTest {
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + editor.writeFile(manifestFile)).requireSuccess();
 
-    assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
+    assertRefused(
+        fixture.runCommand("adopt run --manifest " + manifestFile), "MISSING_VERSION", "redo log");
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
     fixture.runCommand("export --output " + fixture.resolveFile("later.jsonl")).requireSuccess();
 

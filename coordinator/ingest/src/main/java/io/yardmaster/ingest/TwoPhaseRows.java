@@ -58,8 +58,8 @@ final class TwoPhaseRows implements AutoCloseable {
   }
 
   /**
-   * Returns whether rows are logged, and together with {@code lastRows} they are too large, or their
-   * sums need a lookup.
+   * Returns whether rows are logged, and together with {@code lastRows} they are too large, or
+   * their sums need a lookup.
    */
   boolean needsStaging(KeyLookup lookup, WriteSchema schema, PartitionedRows lastRows) {
     return log != null

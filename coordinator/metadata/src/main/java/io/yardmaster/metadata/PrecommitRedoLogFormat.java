@@ -1,7 +1,5 @@
 package io.yardmaster.metadata;
 
-import java.util.Set;
-import java.util.TreeSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -24,6 +22,8 @@ import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**

@@ -1,11 +1,10 @@
 package io.yardmaster.metadata;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.Page;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Puts the scanned segments of one stream of a redo log in order (Q1). Not thread-safe. */

@@ -115,7 +115,9 @@ class FlinkConnectorTest {
   void loadsEachRowOnceWhenMasterIsKilled() throws Exception {
     RowFormatter formatter = new RowFormatter("%d", directory.resolve("fail").toFile());
     killMasterDuringJob(
-        "master_failure", WRITER_COUNT, startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
+        "master_failure",
+        WRITER_COUNT,
+        startJob("master_failure", WRITER_COUNT, formatter, Map.of()));
   }
 
   /** A writer sends about 200 KB in each checkpoint, which waits in a shared redo log. */

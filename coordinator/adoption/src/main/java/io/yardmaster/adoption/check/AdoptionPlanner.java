@@ -92,8 +92,10 @@ public final class AdoptionPlanner {
                       .allMatch(
                           replica -> replica.info().getTableId() == Companions.STORAGE_TABLE_ID));
       MetadataImage manifest =
-          new RelocatedRowFinder(tier, redoLogs).findRows(removeInferredKeys(
-              NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas));
+          new RelocatedRowFinder(tier, redoLogs)
+              .findRows(
+                  removeInferredKeys(
+                      NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas));
 
       tier.progress().printStep("Comparing the replicas with the manifest");
       Set<Long> reachedNodeIds =

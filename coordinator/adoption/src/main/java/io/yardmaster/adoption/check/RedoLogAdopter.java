@@ -1,7 +1,5 @@
 package io.yardmaster.adoption.check;
 
-import java.util.Comparator;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -19,12 +17,13 @@ import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.protocol.ReplicaInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,7 +60,9 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
 
   /** Returns one copy of each redo log on the nodes. */
   List<StoredReplica> listNewestCopies() {
-    return replicasByPartitionId.keySet().stream().flatMap(id -> findNewestCopy(id).stream()).toList();
+    return replicasByPartitionId.keySet().stream()
+        .flatMap(id -> findNewestCopy(id).stream())
+        .toList();
   }
 
   /** Returns {@code target} without the pre-commits whose logged rows no reached node has. */
@@ -135,7 +136,9 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
 
   /** Returns 0 if no reached node has a usable copy. */
   private long findVersion(PrecommitRedoLog redoLog) {
-    return findNewestCopy(redoLog.getPartitionId()).map(copy -> copy.info().getMaxVersion()).orElse(0L);
+    return findNewestCopy(redoLog.getPartitionId())
+        .map(copy -> copy.info().getMaxVersion())
+        .orElse(0L);
   }
 
   /** Returns the copy with the highest version among those without a gap. */

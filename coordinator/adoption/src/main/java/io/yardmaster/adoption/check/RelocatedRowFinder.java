@@ -1,24 +1,25 @@
 package io.yardmaster.adoption.check;
 
+import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitRedoLogFormat;
+import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.StreamAssembler;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.ReplicaInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import io.yardmaster.metadata.proto.LoggedRows;
 import java.util.Map;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.metadata.proto.PrecommitRedoLog;
-import io.yardmaster.metadata.PrecommitRedoLogFormat;
-import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.protocol.ReplicaInfo;
 import java.util.Set;
-import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.adoption.tier.StorageTier;
-import io.yardmaster.adoption.tier.StoredReplica;
-import io.yardmaster.metadata.StreamAssembler;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
+
 /**
  * A pre-commit that stays open is copied to another redo log, and the one that an earlier manifest
  * names is dropped. This finds the copy on the nodes, by the id of its stream.
@@ -87,7 +88,10 @@ record RelocatedRowFinder(StorageTier tier, RedoLogAdopter redoLogs) {
         manifest.cluster().getPrecommitRedoLogsList().stream()
             .filter(listed -> listed.getPartitionId() == log.getPartitionId())
             .findAny()
-            .orElseGet(() -> SharedRedoLogs.describeAdoptedLog(findUnusedId(manifest), log.getPartitionId()));
+            .orElseGet(
+                () ->
+                    SharedRedoLogs.describeAdoptedLog(
+                        findUnusedId(manifest), log.getPartitionId()));
     ClusterState.Builder cluster = manifest.cluster().toBuilder();
     int index = PrecommitRedoLogs.findIndex(manifest.cluster(), redoLog.getTxnId());
     if (index < 0) {

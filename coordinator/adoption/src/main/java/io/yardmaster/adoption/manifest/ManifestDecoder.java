@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.metadata.SharedRedoLogs;
 import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -35,6 +34,7 @@ import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
@@ -381,7 +381,9 @@ final class ManifestDecoder {
   private void addSharedRedoLog(ExtentEntry extent) {
     checkFormat(/* isUsed= */ true, "extents", ManifestLine.LATEST_FORMAT_VERSION);
     PrecommitRedoLog redoLog =
-        SharedRedoLogs.describeAdoptedLog(checkId("redo_log_txn_id", extent.redoLogTxnId()), checkId("partition_id", extent.partitionId()));
+        SharedRedoLogs.describeAdoptedLog(
+            checkId("redo_log_txn_id", extent.redoLogTxnId()),
+            checkId("partition_id", extent.partitionId()));
     int index = PrecommitRedoLogs.findIndex(cluster, redoLog.getTxnId());
     if (index < 0) {
       cluster = cluster.toBuilder().addPrecommitRedoLogs(-index - 1, redoLog).build();

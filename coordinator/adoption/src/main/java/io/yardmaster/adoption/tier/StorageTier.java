@@ -1,20 +1,19 @@
 package io.yardmaster.adoption.tier;
 
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.rpc.FragmentPages;
-import io.yardmaster.common.Futures;
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.FragmentPages;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Gatherers;

@@ -1,7 +1,5 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.rpc.FragmentPages;
-import io.yardmaster.protocol.PlanNode;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
@@ -16,9 +14,8 @@ import io.yardmaster.metadata.StreamAssembler;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.ReplicaState;
-import io.yardmaster.protocol.FragmentReply;
-import io.yardmaster.protocol.Page;
-import io.yardmaster.protocol.Request;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.rpc.FragmentPages;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.precommit;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.Futures;
@@ -8,6 +9,8 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoggedRows;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +31,8 @@ public final class LoggedLoad implements AutoCloseable {
   private final long streamId;
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private final SortedMap<Long, Long> rowCountsByPartitionId = new TreeMap<>();
-  private CompletableFuture<LoggedRows.Builder> writtenRows;
+  private final List<CompletableFuture<LoggedRows.Extent>> partExtents = new ArrayList<>();
+  private CompletableFuture<?> partsWritten = CompletableFuture.allOf();
   private WriteEffects effects = WriteEffects.NONE;
   private long byteCount;
   private long rowBytes;
@@ -46,7 +50,6 @@ public final class LoggedLoad implements AutoCloseable {
     this.reader = reader;
     this.schema = schema;
     this.streamId = streamId;
-    writtenRows = CompletableFuture.completedFuture(LoggedRows.newBuilder().setStreamId(streamId));
   }
 
   /** Returns the memory that the rows took. */
@@ -67,15 +70,23 @@ public final class LoggedLoad implements AutoCloseable {
    * cache then does not account for the unwritten bytes.
    */
   public void appendRows(PartitionedRows rows, long deadlineNanos) {
-    if (!appendPart(rows, deadlineNanos) || writtenRows.isCompletedExceptionally()) {
+    if (!appendPart(rows, deadlineNanos) || partsWritten.isCompletedExceptionally()) {
       Futures.await(flushRows());
     }
   }
 
-  /** Passes the rows on in order, for a load that cannot use the log after all. Blocks. */
+  /**
+   * Passes the rows on in order, for a load that cannot use the log after all. Blocks, and holds
+   * one part at a time.
+   */
   public void readRows(Consumer<PartitionedRows> consumer) {
-    ByteString stream = Futures.await(flushRows().thenCompose(reader::readStream));
-    RowStreamCodec.decodeParts(stream, schema, _ -> true, consumer);
+    Futures.await(flushRows());
+    long byteOffset = 0;
+    for (CompletableFuture<LoggedRows.Extent> part : partExtents) {
+      ByteString bytes = Futures.await(reader.readOwnExtent(streamId, byteOffset, part.join()));
+      RowStreamCodec.decodeParts(bytes, schema, _ -> true, consumer);
+      byteOffset += bytes.size();
+    }
   }
 
   /** Abandons the rows. */
@@ -107,7 +118,8 @@ public final class LoggedLoad implements AutoCloseable {
     writer.appendPart(
         new LogPart(streamId, byteCount, bytes, rows.partitions().lastKey(), released, extent),
         deadlineNanos);
-    writtenRows = writtenRows.thenCombine(extent, LoggedLoad::addExtent);
+    partExtents.add(extent);
+    partsWritten = CompletableFuture.allOf(partsWritten, extent);
     byteCount += bytes.size();
     rowBytes += rows.byteCount();
     effects = effects.plus(WriteEffects.ofRows(schema, rows, context.getImage()));
@@ -117,23 +129,23 @@ public final class LoggedLoad implements AutoCloseable {
     return isCached;
   }
 
-  /** Completes when all rows so far are durable. */
+  /** Completes when all rows are durable. No part may be appended until then. */
   CompletableFuture<LoggedRows> flushRows() {
     writer.flushParts();
-    long totalRowBytes = rowBytes;
-    return writtenRows.thenApply(rows -> rows.setRowBytes(totalRowBytes).build());
+    return partsWritten.thenApply(_ -> describeRows());
   }
 
-  private static LoggedRows.Builder addExtent(LoggedRows.Builder rows, LoggedRows.Extent extent) {
-    int lastIndex = rows.getExtentsCount() - 1;
-    if (lastIndex < 0 || rows.getExtents(lastIndex).getRedoLogTxnId() != extent.getRedoLogTxnId()) {
-      return rows.addExtents(extent);
+  /** Merges consecutive parts in one log. */
+  private LoggedRows describeRows() {
+    LoggedRows.Builder rows = LoggedRows.newBuilder().setStreamId(streamId).setRowBytes(rowBytes);
+    LoggedRows.Extent.Builder last = null;
+    for (LoggedRows.Extent part : Lists.transform(partExtents, CompletableFuture::join)) {
+      if (last == null || last.getRedoLogTxnId() != part.getRedoLogTxnId()) {
+        last = rows.addExtentsBuilder().setRedoLogTxnId(part.getRedoLogTxnId());
+      }
+      last.setVersion(Math.max(last.getVersion(), part.getVersion()))
+          .setByteCount(last.getByteCount() + part.getByteCount());
     }
-    LoggedRows.Extent last = rows.getExtents(lastIndex);
-    return rows.setExtents(
-        lastIndex,
-        last.toBuilder()
-            .setVersion(Math.max(last.getVersion(), extent.getVersion()))
-            .setByteCount(last.getByteCount() + extent.getByteCount()));
+    return rows.build();
   }
 }

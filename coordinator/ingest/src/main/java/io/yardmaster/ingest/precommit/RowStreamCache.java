@@ -48,6 +48,11 @@ final class RowStreamCache {
     return true;
   }
 
+  /** Returns the stream, or the empty string. */
+  synchronized ByteString getStream(long streamId) {
+    return streamsById.getOrDefault(streamId, ByteString.EMPTY);
+  }
+
   /** Removes the stream, and returns it or the empty string. */
   @CanIgnoreReturnValue
   synchronized ByteString takeStream(long streamId) {

@@ -79,6 +79,16 @@ final class RowStreamReader {
             });
   }
 
+  /** Reads the bytes at {@code byteOffset} of a stream that this coordinator has written. */
+  CompletableFuture<ByteString> readOwnExtent(
+      long streamId, long byteOffset, LoggedRows.Extent extent) {
+    ByteString cached = cache.getStream(streamId);
+    long endOffset = byteOffset + extent.getByteCount();
+    return endOffset <= cached.size()
+        ? CompletableFuture.completedFuture(cached.substring((int) byteOffset, (int) endOffset))
+        : new ExtentScan(context, random, streamId, byteOffset, extent).readBytes();
+  }
+
   /** Returns the empty string if no peer has the stream. */
   private CompletableFuture<ByteString> takeFromPeer(LoggedRows rows) {
     long redoLogTxnId = rows.getExtents(0).getRedoLogTxnId();

@@ -1,16 +1,17 @@
 package io.yardmaster.simulator.workload;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
-import java.util.List;
+import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
-import io.yardmaster.common.Settings;
-import org.junit.jupiter.api.Test;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import io.yardmaster.ingest.stream.TwoPhaseCommit;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** At feature level 3, loads that would be logged keep the format of that level. */
 class PrecommitUpgradeTest extends ScriptedFixture {
@@ -38,7 +39,9 @@ class PrecommitUpgradeTest extends ScriptedFixture {
 
     for (long txnId : List.of(loggedId, stagedId)) {
       TransactionStatus status = getServices().context().metadata().getTransaction(txnId);
-      assertThat(getResult(new TwoPhaseCommit(getServices().loads()).commitTransaction(status)).state())
+      assertThat(
+              getResult(new TwoPhaseCommit(getServices().loads()).commitTransaction(status))
+                  .state())
           .isEqualTo(TransactionState.VISIBLE);
     }
 
