@@ -42,6 +42,7 @@ No answer was wrong. **G24 is not shown,** and the cause of the fourth row is no
 the 12 cores. The join then builds both a keyed view and the top rows of its small input, which may be more than those cores can do beside the scans.
 
 In the third row, 43% of the coordinators' samples were background sweeps of the cache, mostly compactions of the entries with a row for each shipment, and a quarter were `DictionaryEncoder.sortValues`. Planning took 3%.
+That sort of distinct strings now uses the radix sort of queries (`BatchSorter`), which also continues past a common prefix. By itself, 2 million tracking numbers took 1.5 to 2.1 s instead of 4.2 to 5.1 s.
 
 ## Checks
 

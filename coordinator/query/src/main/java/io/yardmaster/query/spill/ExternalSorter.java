@@ -9,6 +9,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.BatchSorter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -7,6 +7,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.KeyPrefixes;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Iterator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.run;
 
+import com.google.common.collect.ImmutableList;
 import io.yardmaster.engine.operator.RowOrder;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -11,8 +12,9 @@ import java.util.List;
 
 /** Replaces each value of a column by its rank among the distinct values. NULL has the lowest. */
 final class DictionaryEncoder {
-  private static final RowOrder ASCENDING =
-      new RowOrder(List.of(PlanNode.Sort.Key.newBuilder().setNullsFirst(true).build()));
+  private static final ImmutableList<PlanNode.Sort.Key> ASCENDING_KEYS =
+      ImmutableList.of(PlanNode.Sort.Key.newBuilder().setNullsFirst(true).build());
+  private static final RowOrder ASCENDING = new RowOrder(ASCENDING_KEYS);
 
   private final Vector dictionary;
   private final int[] ranks;
@@ -97,7 +99,7 @@ final class DictionaryEncoder {
 
   private static int[] sortValues(Vector values) {
     if (!values.hasIntegerSlots() || values.mayHaveNulls()) {
-      return ASCENDING.sortRows(Batch.of(values.size(), values));
+      return BatchSorter.sortBatch(Batch.of(values.size(), values), ASCENDING_KEYS, () -> {});
     }
     // Sorting the values and looking up their rows is faster than an indirect sort.
     long[] sortedValues = Arrays.copyOf(values.getSlots(), values.size());
