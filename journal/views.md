@@ -155,11 +155,11 @@ not done.
 
 ## What is not maintained
 
-- Floating-point sums on UNIQUE and AGGREGATE tables: 1e20 + 1 - 1e20 is 0. On a DUPLICATE table, a DELETE rebuilds
-  entries with such a sum or an extremum.
-- Percentiles, `GROUP_CONCAT`, shuffles, and rows without ORDER BY and LIMIT.
-- A literal that varies inside a key or measure, as in `TIMESTAMPDIFF(MINUTE, t, NOW()) < 15` or
-  `SUM(t > NOW() - INTERVAL 1 HOUR)`. Each value is another view, which never recurs, although EXPLAIN says `incremental`.
+- On a DUPLICATE table, a DELETE rebuilds entries with a floating-point sum or an extremum.
+- `GROUP_CONCAT`, shuffles, and rows without ORDER BY and LIMIT.
+- A literal that varies inside a key or measure, unless it is a time in a comparison.
+
+[Later rules](panel-rewrites.md) closed the other gaps that this list had.
 
 ## Tests
 
