@@ -54,6 +54,7 @@ public final class SyntheticJournal {
   private long nextTxnId;
 
   private boolean hasTabletCounters;
+  private int columnCount;
 
   public SyntheticJournal(MetadataStateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -66,6 +67,11 @@ public final class SyntheticJournal {
   public void setTabletCounters(boolean enabled) {
     applyRecord(JournalRecord.newBuilder().setRaiseFeatureLevel(FeatureLevel.HIGHEST));
     hasTabletCounters = enabled;
+  }
+
+  /** Sets the columns of later tables, which have none by default. */
+  public void setColumnCount(int count) {
+    columnCount = count;
   }
 
   /** Places each {@code groupSize} buckets on random nodes. 1 is the costliest case. */
@@ -165,6 +171,9 @@ public final class SyntheticJournal {
         .setReplicationFactor(REPLICATION_FACTOR)
         .getPartitioningBuilder()
         .setKind(Partitioning.Kind.RANGE);
+    for (int id = 0; id < columnCount; id++) {
+      table.getDefinitionBuilder().addColumnsBuilder().setName("c" + id).getColumnBuilder().setColumnId(id);
+    }
     for (int day = 0; day < partitionCount; day++) {
       table
           .addPartitionsBuilder()
