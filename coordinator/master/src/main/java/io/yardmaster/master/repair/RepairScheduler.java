@@ -311,6 +311,7 @@ public final class RepairScheduler {
             key,
             move,
             RepairPlanner::planStep,
+/* skipsStragglers= */ false,
             result -> {
               runningMoves.remove(key);
               finishRepair(key, move, result);

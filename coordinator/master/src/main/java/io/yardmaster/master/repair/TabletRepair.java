@@ -60,6 +60,9 @@ final class TabletRepair {
   /** Lets the queries and loads that still use the previous layout reach a removed replica. */
   private static final Duration DROP_DELAY = Duration.ofSeconds(5);
 
+  /** A node is a straggler if its reply takes this much longer than those of a majority. */
+  private static final Duration STRAGGLER_DELAY = Duration.ofMillis(200);
+
   /** How a repair ended. */
   enum Result {
     FINISHED,
@@ -71,28 +74,38 @@ final class TabletRepair {
   private final TabletKey key;
   private final @Nullable Move move;
   private final Function<RepairPlanner, RepairStep> strategy;
+  private final boolean skipsStragglers;
   private final Consumer<Result> callback;
   private final RepairNodeView nodes;
   private final ReplicaChangeProposer proposer;
   private final Map<Long, Long> latencyNanosByNodeId = new TreeMap<>();
   private final List<Runnable> diskReservations = new ArrayList<>();
   private boolean isRestaging;
+  private boolean awaitsStraggler;
   private int failedSourceCount;
   private int overtakenCloneCount;
   private long cloneDestinationId;
   private long targetVersion;
   private int stepCount;
 
+  /**
+   * Creates a repair.
+   *
+   * @param skipsStragglers whether it plans without their replies. Only a strategy that adds and
+   *     replaces no replica may.
+   */
   TabletRepair(
       RepairContext context,
       TabletKey key,
       @Nullable Move move,
       Function<RepairPlanner, RepairStep> strategy,
+      boolean skipsStragglers,
       Consumer<Result> callback) {
     this.context = context;
     this.key = key;
     this.move = move;
     this.strategy = strategy;
+    this.skipsStragglers = skipsStragglers;
     this.callback = callback;
     masterContext = context.masterContext();
     nodes = new RepairNodeView(context, key, move);
@@ -104,9 +117,9 @@ final class TabletRepair {
     return cloneDestinationId;
   }
 
-  /** Returns whether the repair waits for a clone, a restaging, publishes or a pause of commits. */
+  /** Returns whether the repair waits for a straggler, a clone, a restaging, publishes or a pause of commits. */
   boolean isWaiting() {
-    return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging;
+    return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging || awaitsStraggler;
   }
 
   RepairNodeView getNodes() {
@@ -137,14 +150,32 @@ final class TabletRepair {
     if (pendingNodeIds.isEmpty()) {
       planStep(tablet, observation);
     }
+    Runnable finishObservation =
+        () -> {
+          pendingNodeIds.clear();
+          awaitsStraggler = false;
+          planStep(tablet, observation);
+        };
+    Runnable handleStragglers =
+        () -> {
+          if (!pendingNodeIds.isEmpty()) {
+            awaitsStraggler = true;
+            if (skipsStragglers) {
+              finishObservation.run();
+            }
+          }
+        };
     long startNanos = masterContext.nanoTime();
-    for (long nodeId : pendingNodeIds) {
+    for (long nodeId : nodeIds) {
       context
           .nodeCommands()
           .getReplicas(
               nodeId,
               GetReplicasRequest.newBuilder().addTabletIds(tablet.id()).setIncludeRowsets(true),
               reply -> {
+                if (!pendingNodeIds.remove(nodeId)) {
+                  return;
+                }
                 latencyNanosByNodeId.put(nodeId, masterContext.nanoTime() - startNanos);
                 if (NodeCommands.isFromRegisteredProcess(observation.image(), nodeId, reply)) {
                   observation
@@ -154,9 +185,10 @@ final class TabletRepair {
                   observation.responses().remove(nodeId);
                   nodes.failedNodeIds.add(nodeId);
                 }
-                pendingNodeIds.remove(nodeId);
                 if (pendingNodeIds.isEmpty()) {
-                  planStep(tablet, observation);
+                  finishObservation.run();
+                } else if (pendingNodeIds.size() == (nodeIds.size() - 1) / 2) {
+                  masterContext.schedule(STRAGGLER_DELAY, handleStragglers);
                 }
               });
     }
