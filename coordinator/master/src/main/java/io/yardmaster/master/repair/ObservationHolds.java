@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.micrometer.core.instrument.Counter;
 import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import java.time.Duration;
@@ -24,12 +25,14 @@ final class ObservationHolds {
   private static final int COOLDOWN_FACTOR = 3;
 
   private final MasterContext masterContext;
+  private final Counter holdCounter;
 
   /** The repairs that wait for the next hold, for each table in a hold or its cooldown. */
   private final Map<Long, List<Consumer<Runnable>>> waitingRepairsByTableId = new HashMap<>();
 
   ObservationHolds(MasterContext masterContext) {
     this.masterContext = masterContext;
+    holdCounter = masterContext.getEnvironment().meterRegistry().counter("yardmaster.master.repair.pauses");
   }
 
   /** Calls {@code repair} once a hold has begun. It must run its argument exactly once. */
@@ -43,6 +46,7 @@ final class ObservationHolds {
   }
 
   private void acquireHold(long tableId, List<Consumer<Runnable>> repairs) {
+    holdCounter.increment();
     waitingRepairsByTableId.put(tableId, new ArrayList<>());
     masterContext
         .getCommitGate()

@@ -21,5 +21,4 @@ record RepairContext(
     RowsetRestager restager,
     PinRegistry pins,
     PromotionDelays promotionDelays,
-    PublishWatcher publishes,
     MoveLog moveLog) {}

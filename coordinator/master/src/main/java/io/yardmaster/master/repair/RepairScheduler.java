@@ -104,7 +104,6 @@ public final class RepairScheduler {
             new RowsetRestager(masterContext, nodes, nodeCommands),
             new PinRegistry(masterContext),
             new PromotionDelays(masterContext),
-            new PublishWatcher(),
             new MoveLog(masterContext.getEnvironment().meterRegistry()));
     maxConcurrentRepairs = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
@@ -213,11 +212,6 @@ public final class RepairScheduler {
   /** Sets the number of tablets with a replica that lacks an unfinished transaction. */
   public void setDegradedTabletCount(int tabletCount) {
     degradedTabletCount = tabletCount;
-  }
-
-  /** Takes {@code contiguous_version} by replica id, from a node's reply to a publish. */
-  public void recordPublishedVersions(Long2LongMap contiguousVersions) {
-    context.publishes().recordVersions(contiguousVersions);
   }
 
   /** Lists the moves that are queued, running or due for a retry. */

@@ -18,25 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Journals the replica changes of one {@link TabletRepair}. Replay accepts a change only with
- * evidence at the visible version (S9), which continuous loads outdate. So a refused change first
- * waits for the replies to publishes, then observes again, and last pauses the table's commits.
+ * evidence at the visible version (S9), which continuous loads outdate. So a refused change is
+ * planned again, and last during a pause of the table's commits.
  */
 final class ReplicaChangeProposer {
   private static final int MAX_REFUSAL_COUNT = 3;
-
-  /** For one observation. A replica that confirms no current version in this time has a gap. */
-  private static final Duration PUBLISH_TIMEOUT = Duration.ofMillis(500);
 
   private final RepairContext context;
   private final MasterContext masterContext;
   private final TabletRepair repair;
   private final boolean mayPauseCommits;
-  private PublishWatcher.@Nullable Watch publishes;
-
-  /** Not null while a refused change waits for the next reply to a publish. */
-  private @Nullable Runnable publishListener;
-
-  private OptionalLong firstWaitNanos = OptionalLong.empty();
   private Runnable pauseRelease = () -> {};
   private boolean hasRequestedPause;
   private boolean awaitsPause;
@@ -50,27 +41,11 @@ final class ReplicaChangeProposer {
   }
 
   boolean isWaiting() {
-    return awaitsPause || publishListener != null;
+    return awaitsPause;
   }
 
   boolean hasRequestedPause() {
     return hasRequestedPause;
-  }
-
-  /** Discards earlier replies, which may be from a node's process before its restart (S3). */
-  void beginObservation(Tablet tablet) {
-    stopWatch();
-    firstWaitNanos = OptionalLong.empty();
-    publishes =
-        context
-            .publishes()
-            .startWatch(
-                tablet,
-                () -> {
-                  if (publishListener != null) {
-                    publishListener.run();
-                  }
-                });
   }
 
   /** Adds the evidence to {@code change}, and continues the repair once it is decided. */
@@ -117,11 +92,6 @@ final class ReplicaChangeProposer {
     return true;
   }
 
-  void close() {
-    stopWatch();
-    releasePause();
-  }
-
   private void addEvidence(RepairPlanner planner, ReplicaChange.Builder change) {
     TabletObservation observation = planner.observation();
     change
@@ -129,13 +99,7 @@ final class ReplicaChangeProposer {
         .setBucket(observation.bucket())
         .setObservedJournalIndex(observation.image().journalIndex());
     for (Replica replica : planner.tablet().replicas()) {
-      long version = observation.getContiguousVersion(replica);
-      // A publish does not reveal corruption, so it only adds to an observation.
-      change.putContiguousVersions(
-          replica.id(),
-          version == 0 || publishes == null
-              ? version
-              : Math.max(version, publishes.getContiguousVersion(replica.id())));
+      change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
       observation
           .findInfo(replica)
           .filter(info -> info.getStagedTxnIdsCount() > 0)
@@ -150,39 +114,11 @@ final class ReplicaChangeProposer {
 
   /** Most refusals only mean that a load has overtaken the observation. */
   private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
-    boolean isStale = isObservationStale(planner, change);
-    if (isStale && !hasRequestedPause && tryAwaitPublish(planner)) {
-      return;
-    }
     if (++refusalCount < MAX_REFUSAL_COUNT) {
       repair.refreshObservation(planner);
-    } else if (!isStale || !tryPauseCommits(planner.partition().tableId())) {
+    } else if (!isObservationStale(planner, change) || !tryPauseCommits(planner.partition().tableId())) {
       repair.finish(TabletRepair.Result.RETRY_LATER);
     }
-  }
-
-  /**
-   * Plans again after the next reply to a publish. Returns false after {@link #PUBLISH_TIMEOUT}.
-   */
-  private boolean tryAwaitPublish(RepairPlanner planner) {
-    long nowNanos = masterContext.nanoTime();
-    firstWaitNanos = OptionalLong.of(firstWaitNanos.orElse(nowNanos));
-    Duration remainingTime = PUBLISH_TIMEOUT.minusNanos(nowNanos - firstWaitNanos.getAsLong());
-    if (!remainingTime.isPositive()) {
-      return false;
-    }
-    Runnable planAgain =
-        () -> {
-          publishListener = null;
-          repair.planStep(planner.tablet(), planner.observation());
-        };
-    EventLoop.Cancellable timer = masterContext.schedule(remainingTime, planAgain);
-    publishListener =
-        () -> {
-          timer.cancel();
-          planAgain.run();
-        };
-    return true;
   }
 
   /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
@@ -216,13 +152,7 @@ final class ReplicaChangeProposer {
                     }));
   }
 
-  private void stopWatch() {
-    if (publishes != null) {
-      publishes.stop();
-    }
-  }
-
-  private void releasePause() {
+  void releasePause() {
     Runnable release = pauseRelease;
     pauseRelease = () -> {};
     release.run();

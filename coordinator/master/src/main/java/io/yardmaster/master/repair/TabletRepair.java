@@ -61,7 +61,7 @@ final class TabletRepair {
   private static final Duration DROP_DELAY = Duration.ofSeconds(5);
 
   /** A node is a straggler if its reply takes this much longer than those of a majority. */
-  private static final Duration STRAGGLER_DELAY = Duration.ofMillis(200);
+  private static final Duration STRAGGLER_DELAY = Duration.ofMillis(50);
 
   /** How a repair ended. */
   enum Result {
@@ -91,7 +91,7 @@ final class TabletRepair {
   /**
    * Creates a repair.
    *
-   * @param skipsStragglers whether it plans without their replies. Only a strategy that adds and
+   * @param skipsStragglers whether it fills gaps without their replies. Only a strategy that adds and
    *     replaces no replica may.
    */
   TabletRepair(
@@ -117,7 +117,7 @@ final class TabletRepair {
     return cloneDestinationId;
   }
 
-  /** Returns whether the repair waits for a straggler, a clone, a restaging, publishes or a pause of commits. */
+  /** Returns whether the repair waits for a straggler, a clone, a restaging or a pause of commits. */
   boolean isWaiting() {
     return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging || awaitsStraggler;
   }
@@ -137,7 +137,6 @@ final class TabletRepair {
     }
     Tablet tablet = partition.layout().getTablet(key.bucket());
     latencyNanosByNodeId.clear();
-    proposer.beginObservation(tablet);
     requestReplicas(
         tablet,
         new TabletObservation(masterContext.getImage(), key.bucket(), new HashMap<>()),
@@ -160,7 +159,7 @@ final class TabletRepair {
         () -> {
           if (!pendingNodeIds.isEmpty()) {
             awaitsStraggler = true;
-            if (skipsStragglers) {
+            if (skipsStragglers && canFillGap(tablet, observation)) {
               finishObservation.run();
             }
           }
@@ -198,15 +197,33 @@ final class TabletRepair {
     return masterContext.getImage().partitions().get(key.partitionId());
   }
 
-  void planStep(Tablet tablet, TabletObservation observation) {
+  private void planStep(Tablet tablet, TabletObservation observation) {
     Partition partition = findPartition();
     if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
       observeReplicas();
       return;
     }
+    RepairPlanner planner = createPlanner(partition, tablet, observation);
+    RepairStep step = strategy.apply(planner);
+    logger.debug("tabletId={}: {}", tablet.id(), step);
+    recordDataLoss(planner);
+    executeStep(step, planner);
+  }
+
+  /** Returns whether the replies so far allow a publish or a clone. A straggler may be the source. */
+  private boolean canFillGap(Tablet tablet, TabletObservation observation) {
+    Partition partition = findPartition();
+    if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
+      return false;
+    }
+    RepairStep step = strategy.apply(createPlanner(partition, tablet, observation));
+    return step instanceof Publish || step instanceof Clone;
+  }
+
+  private RepairPlanner createPlanner(
+      Partition partition, Tablet tablet, TabletObservation observation) {
     context.divergence().recordObservation(partition, tablet, observation);
-    RepairPlanner planner =
-        new RepairPlanner(
+    return new RepairPlanner(
             masterContext.getTransactionStore(),
             partition,
             tablet,
@@ -219,10 +236,6 @@ final class TabletRepair {
                 .toList(),
             context.pins(),
             nodes);
-    RepairStep step = strategy.apply(planner);
-    logger.debug("tabletId={}: {}", tablet.id(), step);
-    recordDataLoss(planner);
-    executeStep(step, planner);
   }
 
   private void executeStep(RepairStep step, RepairPlanner planner) {
@@ -462,7 +475,7 @@ final class TabletRepair {
   }
 
   void finish(Result result) {
-    proposer.close();
+    proposer.releasePause();
     diskReservations.forEach(Runnable::run);
     callback.accept(result);
   }

@@ -181,7 +181,6 @@ public final class Publisher {
         || !NodeCommands.isFromRegisteredProcess(masterContext.getImage(), nodeId, reply)) {
       return;
     }
-    repairs.recordPublishedVersions(contiguousVersions);
     for (Publication publication : publications) {
       publication.recordVersions(nodeId, contiguousVersions);
       proposeIfReady(publication);

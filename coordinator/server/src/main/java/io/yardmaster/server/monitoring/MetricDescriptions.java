@@ -58,6 +58,7 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.master.moved.bytes" -> "Size of the replicas that rebalancing has moved";
       case "yardmaster.master.moves" -> "Replicas that rebalancing has moved, by reason";
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
+      case "yardmaster.master.repair.pauses" -> "Pauses of a table's commits for a replica change";
       case "yardmaster.master.report" -> "Time to compare a node's report with the metadata";
       case "yardmaster.master.reported.replicas" -> "Replicas in the compared reports";
       case "yardmaster.planner.cache_hits" -> "Queries that used a cached plan";

@@ -1,15 +1,19 @@
 package io.yardmaster.simulator.cluster;
 
+import java.util.Map;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.noop.NoopCounter;
 import io.yardmaster.simulator.runtime.Scheduler;
 
-/**
- * Counts the overlapping groups of a coordinator in the run's counters, and drops other metrics.
- */
+/** Counts some of a coordinator's events in the run's counters, and drops other metrics. */
 final class EventCountingRegistry extends CompositeMeterRegistry {
+  private static final Map<String, String> EVENTS_BY_METRIC =
+      Map.of(
+          "yardmaster.load.group.overlaps", "group: overlapped its predecessor",
+          "yardmaster.master.repair.pauses", "repair: paused commits");
+
   private final Scheduler scheduler;
 
   EventCountingRegistry(Scheduler scheduler) {
@@ -18,13 +22,14 @@ final class EventCountingRegistry extends CompositeMeterRegistry {
 
   @Override
   protected Counter newCounter(Meter.Id id) {
-    if (!id.getName().equals("yardmaster.load.group.overlaps")) {
+    String event = EVENTS_BY_METRIC.get(id.getName());
+    if (event == null) {
       return super.newCounter(id);
     }
     return new NoopCounter(id) {
       @Override
       public void increment(double amount) {
-        scheduler.incrementCounter("group: overlapped its predecessor");
+        scheduler.incrementCounter(event);
       }
     };
   }

@@ -54,17 +54,11 @@ abstract class HeatFixture extends ScriptedFixture {
     return new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(300), 1_000);
   }
 
-  /** Each node's replies take {@code replyDelay} longer. */
-  void addNodes(int nodeCount, Duration replyDelay) {
+  void addNodes(int nodeCount) {
     Command.AddNodes.Builder nodes = Command.AddNodes.newBuilder();
     for (int index = 0; index < nodeCount; index++) {
       String address = cluster.startNewNode();
       nodes.addAddresses(address);
-      for (CoordinatorHost coordinator : cluster.getCoordinators()) {
-        cluster
-            .getNetwork()
-            .delayLink(new Network.Link(address, coordinator.getAddress()), replyDelay);
-      }
     }
     executeCommand(Command.newBuilder().setAddNodes(nodes));
   }
@@ -74,6 +68,15 @@ abstract class HeatFixture extends ScriptedFixture {
         Command.newBuilder()
             .setCreateTable(Tables.defineTable(name, KeyModel.DUPLICATE, bucketCount)));
     loadRatesByTable.put(name, loadsPerSecond);
+  }
+
+  /** Adds {@code roundTrip} to the coordinators' calls to {@code node}. */
+  void delayNode(NodeHost node, Duration roundTrip) {
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      Duration delay = roundTrip.dividedBy(2);
+      cluster.getNetwork().delayLink(new Network.Link(node.getAddress(), coordinator.getAddress()), delay);
+      cluster.getNetwork().delayLink(new Network.Link(coordinator.getAddress(), node.getAddress()), delay);
+    }
   }
 
   /** Adds about 200 idle replicas to each node, beside which hot ones barely change the counts. */

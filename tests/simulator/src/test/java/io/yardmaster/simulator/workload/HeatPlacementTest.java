@@ -22,17 +22,18 @@ class HeatPlacementTest extends HeatFixture {
   private static final int NARROW_NODE_COUNT = 6;
   private static final double HOT_RATE = 6;
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20, 100})
-  void spreadsHotPartitionWithoutDelayingLoads(int replyDelayMillis) {
-    createTables(Duration.ofMillis(replyDelayMillis));
+  @Test
+  void spreadsHotPartitionOverSlowNodesWithoutPausingLoads() {
+    createTables(/* hotRate= */ 30);
+    cluster
+        .getNodes()
+        .forEach(node -> delayNode(node, Duration.ofMillis(scheduler.getRandom().nextInt(20, 200))));
 
-    runLoads(Duration.ofSeconds(30));
+    runLoads(Duration.ofSeconds(20));
 
-    assertThat(countNodes("hot", 0)).isGreaterThanOrEqualTo(2 * NARROW_NODE_COUNT);
+    assertThat(countNodes("hot", 0)).isGreaterThanOrEqualTo(3 * NARROW_NODE_COUNT);
     assertThat(countNodes("cold", 0)).isEqualTo(NARROW_NODE_COUNT);
-    assertThat(Collections.max(latencies))
-        .isLessThan(Duration.ofMillis(100 + 5L * replyDelayMillis));
+    assertThat(scheduler.getCounters().elementSet()).doesNotContain("repair: paused commits");
     assertAllLoadsAreVisible();
   }
 
@@ -41,7 +42,7 @@ class HeatPlacementTest extends HeatFixture {
    */
   @Test
   void stopsMovingUnderSteadyLoads() {
-    addNodes(NODE_COUNT, Duration.ZERO);
+    addNodes(NODE_COUNT);
     addTable("hot", BUCKET_COUNT, HOT_RATE);
     addTable("cold", BUCKET_COUNT, 0.2);
     runLoads(Duration.ofSeconds(40));
@@ -54,7 +55,7 @@ class HeatPlacementTest extends HeatFixture {
 
   @Test
   void spreadsUpcomingAndNewPartitionsOfHotTable() {
-    createTables(Duration.ZERO);
+    createTables(HOT_RATE);
     runLoads(Duration.ofSeconds(35));
 
     addPartition("hot", 2);
@@ -72,7 +73,7 @@ class HeatPlacementTest extends HeatFixture {
 
   @Test
   void continuesAfterFailoverDuringMoves() {
-    createTables(Duration.ZERO);
+    createTables(HOT_RATE);
     long nextId = getNextId();
     while (getNextId() == nextId) {
       runLoads(Duration.ofMillis(50));
@@ -91,7 +92,8 @@ class HeatPlacementTest extends HeatFixture {
   @Test
   @Tag("long")
   void evensOutZipfHeatOnThousandNodes() {
-    addNodes(1_000, Duration.ofMillis(20));
+    addNodes(1_000);
+    cluster.getNodes().forEach(node -> delayNode(node, Duration.ofMillis(20)));
     addIdleTables();
     for (int rank = 1; rank <= 100; rank++) {
       addTable("table" + rank, rank <= 10 ? 48 : rank <= 50 ? 16 : 4, 25.0 / rank);
@@ -121,10 +123,10 @@ class HeatPlacementTest extends HeatFixture {
     assertAllLoadsAreVisible();
   }
 
-  private void createTables(Duration replyDelay) {
-    addNodes(NODE_COUNT, replyDelay);
+  private void createTables(double hotRate) {
+    addNodes(NODE_COUNT);
     addIdleTables();
-    addTable("hot", BUCKET_COUNT, HOT_RATE);
+    addTable("hot", BUCKET_COUNT, hotRate);
     addTable("cold", BUCKET_COUNT, 0.2);
   }
 

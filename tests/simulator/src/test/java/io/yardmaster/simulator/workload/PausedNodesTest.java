@@ -17,7 +17,7 @@ class PausedNodesTest extends HeatFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void loadsContinueWhileOneNodeAfterAnotherPauses(boolean movesReplicas) {
-    addNodes(5, Duration.ZERO);
+    addNodes(5);
     addTable("events", 8, 10);
     List<NodeHost> nodes = List.copyOf(cluster.getNodes());
 

@@ -37,6 +37,36 @@ class RepairUnderLoadTest extends ScriptedFixture {
   }
 
   @Test
+  void votersCatchUpFromSlowSourceWhileNewReplicaIsBeingCloned() {
+    addNode().setCloneDelay(Duration.ofHours(1));
+    decommissionNode(voters.getFirst());
+    scheduler.runFor(Duration.ofSeconds(90));
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      cluster
+          .getNetwork()
+          .delayLink(
+              new Network.Link(voters.getFirst().getAddress(), coordinator.getAddress()),
+              Duration.ofMillis(150));
+    }
+    long version = getPartition().visibleVersion();
+
+    // Only the slow voter keeps the next version.
+    for (NodeHost voter : voters.subList(1, 3)) {
+      voter.backUpDisk();
+    }
+    assertLoadBecomesVisible();
+    for (NodeHost voter : voters.subList(1, 3)) {
+      voter.restoreDisk();
+      voter.startIfDead();
+    }
+    scheduler.runFor(Duration.ofSeconds(5));
+    var _ = startLoad(getServices(), /* twoPhase= */ false);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(getPartition().visibleVersion()).isEqualTo(version + 2);
+  }
+
+  @Test
   void lateWriteOfThirdReplicaIsPublishedWithoutClone() {
     CoordinatorHost writer =
         Iterables.find(cluster.getCoordinators(), host -> !host.equals(cluster.getMaster()));
