@@ -50,6 +50,8 @@ p99 and kept rowset counts flat, but raised load p50 and query latency by more t
 A partition that would fill just one group is placed as two. One node merges 64 rowsets a second, so eight buckets on it
 would allow 8 versions a second where a replica allows 16.
 
+[heat-placement.md](heat-placement.md) has since made the size follow each table's traffic, and replaced the moves for write load described below.
+
 ## The first rebalancer
 
 To win the evenness back, the master averaged each partition's versions a second, and moved groups off nodes that were 10%

@@ -72,6 +72,6 @@ The first version computed each coordinator's rank, on the guess that a quadrati
 
 1. **Zones.** Journal one in `StorageNode`, return it from `FailureDomain.ZONE`, and weigh it in `FailureDomains`, which ignores zones. A coordinator needs a setting for its own.
 2. **Latency.** Each second, 32 nodes are probed, so among 1,000 a node's average follows a change only within minutes, and it includes no scan queue. That suffices to tell zones apart.
-   Choosing the least loaded replica needs samples of real calls, which `StallDetectingStorageClient` sees. Timeouts can then be multiples of the latency.
+   `ScanMeter` has [samples of real scans](heat-placement.md#scans), by which replicas are chosen. Timeouts could be multiples of them.
 3. **One health for reads and writes.** Only scans penalize nodes or avoid penalized ones, and replica selection does not avoid an unreachable node until a scan on it fails.
 4. **A lost zone** is many dead nodes with one location. Detect it in `NodeMonitor.isExpired`, which is what starts the copies.

@@ -9,10 +9,7 @@ and then ran real processes through HTTP and SQL. The machine was shared, and ea
 |---|---|---|
 | [A repeated Kafka load lacked rows, or was given up](bugs/spool-gap.md) | Listing the callers of a listener that had begun to throw | Fixed |
 | [Overloaded nodes wrote groups that then timed out](bugs/group-write-collapse.md) | Starving only the nodes | Fixed |
-| A partition stays at one visible version for over 5 s | The run with moves below: 8 refusals and 4 `Publish Timeout` in 562 loads | Open; it ends by itself, and nothing was lost |
-
-The last one's cause was not traced. The likely one: a write counts any replica towards its majority, also one that lacks an earlier version.
-If one version is on replicas A and B and the next on B and C, the second becomes visible only after a clone.
+| [A partition stays at one visible version for over 5 s](bugs/paused-node-stall.md) | The run with moves below: 8 refusals and 4 `Publish Timeout` in 562 loads | Fixed later |
 
 ## Held
 
