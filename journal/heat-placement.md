@@ -64,6 +64,12 @@ One run each of 35 s on 12 cores of a shared machine. All 2,528 answers were ver
 **The p99 did not improve here, and the nodes did more work.** On 18 nodes the rate limiter made loads share versions; on 60 each load gets its own, and calls three times the nodes. Nodes that share 12 cores
 cannot show the relief of a node's CPU, which is the limit on many machines. Where the whole cluster's compaction is saturated, spreading adds no capacity either.
 
+The mixed traffic on the same 60 nodes (16 MB/s, 216 tables, a third of the loads two-phase) caused 54 moves for heat in 80 s, and none for storage. The highest load stayed at or below 0.40 through the peak,
+no load was refused, and all 7,981 answers were verified.
+
+Production traffic of 100 MB/s on 336 nodes of 42 machines, one run before and one after, with other changes in between: the highest node's cores fell from 0.29 to 0.155, at a median of 0.089. The hottest table no longer
+waited for `ReplicaBacklog`, the load p99 fell from 2 to 3.9 s to 1.4 s, and 7 replicas moved each second.
+
 ## What failed
 
 **Evidence from publishes.** Replay promotes a replica only with evidence at the visible version, and repair paused the table's commits after three stale observations. The guess was that hot partitions would

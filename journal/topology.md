@@ -58,6 +58,13 @@ The first version computed each coordinator's rank, on the guess that a quadrati
 `routeLoad` takes 206 to 435 ns and 192 B in all, once for each load: `OwnerCounts` moved unchanged, and keeps byte rates in a Guava cache, which locks a segment.
 `listEntryOwners` also builds a list, before calls to each of its members.
 
+## A flapping owner
+
+On 336 nodes, one of six coordinators lost 56% of its CPU to other tenants. It failed and passed its peers' probes 50 times. Each change moved its tables' loads and deltas, every coordinator had 160 to 480 gaps,
+and the cache rebuilt entries by scanning billions of rows. A longer local penalty would leave each of its tables with five writers and no common owner. So heartbeats report failed probes, and `FlapDetector` suspends
+the coordinator in the master's status, from which all compute the same new owners. It needs two reporters, since the slow one also sees its peers fail, and a repeated failure, so one pause suspends nobody.
+A new master forgets suspensions. `FlappingOwnerTest` covers this in the simulator; **the gain on real machines is not measured.**
+
 ## What to build behind them
 
 **Ownership**

@@ -37,4 +37,7 @@ public interface ClusterHealth {
 
   /** Like {@link #raiseAlert}, for what jobs have found. An empty message clears it. */
   default void setJobAlert(String message) {}
+
+  /** Tells the master that a peer which was healthy has failed a probe. */
+  default void reportFailedProbe(String address) {}
 }

@@ -16,7 +16,9 @@ import io.yardmaster.metadata.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final EventLoop loop;
   private final Topology topology;
   private final NodeProber prober;
+  private final Set<String> failedPeerAddresses = ConcurrentHashMap.newKeySet();
   private volatile View view;
 
   private volatile String alert = "";
@@ -125,6 +128,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     jobAlert = message;
   }
 
+  @Override
+  public void reportFailedProbe(String address) {
+    failedPeerAddresses.add(address);
+  }
+
   private void sendHeartbeat() {
     CoordinatorStatus.Builder request =
         ownStatus.toBuilder()
@@ -139,6 +147,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     List<ScannedRows> scans = topology.getScanMeter().pollScannedRows();
     if (metadata.getImage().supports(Feature.PARTITION_HEAT)) {
       request.addAllScans(scans);
+    }
+    List<String> failedAddresses = failedPeerAddresses.stream().sorted().toList();
+    failedAddresses.forEach(failedPeerAddresses::remove);
+    if (metadata.getImage().supports(Feature.SUSPENDED_OWNERS)) {
+      request.addAllFailedPeerAddresses(failedAddresses);
     }
     long epoch = metadata.getImage().epoch();
     digester.pollDigest().ifPresent(request::setDigest);

@@ -51,7 +51,8 @@ public final class PeerHealth {
   }
 
   private PeerWatchdog getWatchdog(String address) {
-    return watchdogs.computeIfAbsent(address, _ -> new PeerWatchdog(client, loop, address));
+    return watchdogs.computeIfAbsent(
+        address, _ -> new PeerWatchdog(client, loop, address, health::reportFailedProbe));
   }
 
   private CompletableFuture<Probe> answerProbe(Probe probe) {

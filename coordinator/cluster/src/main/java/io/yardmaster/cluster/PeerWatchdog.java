@@ -44,6 +44,7 @@ final class PeerWatchdog {
   private final PeerClient client;
   private final EventLoop loop;
   private final String address;
+  private final Consumer<String> failureListener;
 
   /** Fails each pending call, by its number. */
   private final ConcurrentNavigableMap<Long, Consumer<Throwable>> pendingCalls =
@@ -57,7 +58,10 @@ final class PeerWatchdog {
   private final AtomicReference<@Nullable PeerTrafficClass> brokenConnection =
       new AtomicReference<>();
 
-  PeerWatchdog(PeerClient client, EventLoop loop, String address) {
+  /** {@code failureListener} gets {@code address} whenever the peer stops being healthy. */
+  PeerWatchdog(
+      PeerClient client, EventLoop loop, String address, Consumer<String> failureListener) {
+    this.failureListener = failureListener;
     this.client = client;
     this.loop = loop;
     this.address = address;
@@ -122,6 +126,7 @@ final class PeerWatchdog {
   private void finishCheck(boolean peerHealthy) {
 
     if (healthy && !peerHealthy) {
+      failureListener.accept(address);
       logger.info(
           "The coordinator at {} failed a probe; this one does the work for its tables", address);
     }

@@ -20,7 +20,7 @@ class PeerWatchdogTest implements PeerClient, EventLoop {
 
   @Test
   void avoidsPeerUntilBrokenConnectionCarriesLargeMessages() {
-    PeerWatchdog watchdog = new PeerWatchdog(this, this, "peer:1");
+    PeerWatchdog watchdog = new PeerWatchdog(this, this, "peer:1", _ -> {});
 
     assertThat(
             watchdog.watchCall(

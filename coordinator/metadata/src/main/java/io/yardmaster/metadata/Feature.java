@@ -145,6 +145,9 @@ public enum Feature {
   /** Heartbeats carry the scanned rows of partitions, and their replies the heat. */
   PARTITION_HEAT(4),
 
+  /** Heartbeats report failed probes, and a coordinator that keeps failing them owns no tables. */
+  SUSPENDED_OWNERS(4),
+
   /** The record {@code PurgeLabels}. */
   LABEL_PURGE(4);
 

@@ -39,7 +39,7 @@ public final class RendezvousOwnership implements Ownership {
   /** Divides the coordinators evenly among the table's owners, each of which takes itself. */
   @Override
   public @Nullable String routeLoad(long tableId, long rowBytes, long maxGroupBytes) {
-    List<CoordinatorStatus> coordinators = liveCoordinators.get();
+    List<CoordinatorStatus> coordinators = listEligibleOwners();
     int ownerCount =
         ownerCounts.recordLoad(
             tableId, rowBytes, maxGroupBytes, coordinators.size(), clock.nanoTime());
@@ -49,7 +49,7 @@ public final class RendezvousOwnership implements Ownership {
   /** All partitions of a table have its first owner, which has the rows of the grouped loads. */
   @Override
   public @Nullable String findDeltaOwner(long tableId, long partitionId) {
-    return findPeer(liveCoordinators.get(), tableId, /* rank= */ 0);
+    return findPeer(listEligibleOwners(), tableId, /* rank= */ 0);
   }
 
   @Override
@@ -69,6 +69,19 @@ public final class RendezvousOwnership implements Ownership {
   public Map<Long, String> planJobAssignments(
       Collection<Job> jobs, Collection<String> eligibleAddresses) {
     return JobBalancer.planAssignments(jobs, eligibleAddresses);
+  }
+
+  /** Leaves out suspended coordinators, also this one, unless no other is live. */
+  private List<CoordinatorStatus> listEligibleOwners() {
+    List<CoordinatorStatus> coordinators = liveCoordinators.get();
+    for (int index = 0; index < coordinators.size(); index++) {
+      if (coordinators.get(index).getSuspended()) {
+        List<CoordinatorStatus> eligible =
+            coordinators.stream().filter(status -> !status.getSuspended()).toList();
+        return eligible.isEmpty() ? coordinators : eligible;
+      }
+    }
+    return coordinators;
   }
 
   private @Nullable String findPeer(List<CoordinatorStatus> coordinators, long tableId, int rank) {

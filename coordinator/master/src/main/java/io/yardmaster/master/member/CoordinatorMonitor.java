@@ -50,6 +50,7 @@ public final class CoordinatorMonitor {
   private final Duration idBlockTimeout;
   private final long startNanos;
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
+  private final FlapDetector flaps = new FlapDetector();
   private int isolatedCheckCount;
 
   public CoordinatorMonitor(MasterContext masterContext, NodeMonitor nodes) {
@@ -68,6 +69,7 @@ public final class CoordinatorMonitor {
 
   public void recordHeartbeat(CoordinatorStatus status) {
     heartbeats.put(status.getRpcAddress(), new Heartbeat(status, masterContext.nanoTime()));
+    status.getFailedPeerAddressesList().forEach(peer -> recordFailedProbe(status, peer));
     if (status.hasDigest()) {
       compareDigest(status.getRpcAddress(), status.getDigest());
     }
@@ -79,6 +81,15 @@ public final class CoordinatorMonitor {
           "coordinator " + address,
           _ -> isMember(address),
           "Coordinator %s: %s".formatted(address, status.getAlert()));
+    }
+  }
+
+  private void recordFailedProbe(CoordinatorStatus reporter, String address) {
+    if (flaps.recordFailure(
+        reporter.getRpcAddress(), address, listStatuses().size(), masterContext.nanoTime())) {
+      logger.warn(
+          "Coordinator {} keeps failing its peers' probes, and owns no tables for five minutes. Check its CPU, heap and network",
+          address);
     }
   }
 
@@ -105,6 +116,11 @@ public final class CoordinatorMonitor {
     Membership membership = journal.getMembership();
     return Stream.concat(membership.voters().stream(), membership.observers().stream())
         .map(this::getStatus)
+        .map(
+            status ->
+                flaps.isSuspended(status.getRpcAddress(), masterContext.nanoTime())
+                    ? status.toBuilder().setSuspended(true).build()
+                    : status)
         .toList();
   }
 

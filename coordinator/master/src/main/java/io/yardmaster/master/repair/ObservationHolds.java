@@ -32,7 +32,8 @@ final class ObservationHolds {
 
   ObservationHolds(MasterContext masterContext) {
     this.masterContext = masterContext;
-    holdCounter = masterContext.getEnvironment().meterRegistry().counter("yardmaster.master.repair.pauses");
+    holdCounter =
+        masterContext.getEnvironment().meterRegistry().counter("yardmaster.master.repair.pauses");
   }
 
   /** Calls {@code repair} once a hold has begun. It must run its argument exactly once. */

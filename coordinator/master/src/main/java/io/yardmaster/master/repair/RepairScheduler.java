@@ -20,7 +20,6 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.protocol.ReplicaResult;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -305,7 +304,7 @@ public final class RepairScheduler {
             key,
             move,
             RepairPlanner::planStep,
-/* skipsStragglers= */ false,
+            /* skipsStragglers= */ false,
             result -> {
               runningMoves.remove(key);
               finishRepair(key, move, result);

@@ -1,20 +1,15 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.common.EventLoop;
 import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.replay.JournalReplay;
-import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Journals the replica changes of one {@link TabletRepair}. Replay accepts a change only with
@@ -116,7 +111,8 @@ final class ReplicaChangeProposer {
   private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
     if (++refusalCount < MAX_REFUSAL_COUNT) {
       repair.refreshObservation(planner);
-    } else if (!isObservationStale(planner, change) || !tryPauseCommits(planner.partition().tableId())) {
+    } else if (!isObservationStale(planner, change)
+        || !tryPauseCommits(planner.partition().tableId())) {
       repair.finish(TabletRepair.Result.RETRY_LATER);
     }
   }

@@ -91,8 +91,8 @@ final class TabletRepair {
   /**
    * Creates a repair.
    *
-   * @param skipsStragglers whether it fills gaps without their replies. Only a strategy that adds and
-   *     replaces no replica may.
+   * @param skipsStragglers whether it fills gaps without their replies. Only a strategy that adds
+   *     and replaces no replica may.
    */
   TabletRepair(
       RepairContext context,
@@ -117,7 +117,9 @@ final class TabletRepair {
     return cloneDestinationId;
   }
 
-  /** Returns whether the repair waits for a straggler, a clone, a restaging or a pause of commits. */
+  /**
+   * Returns whether the repair waits for a straggler, a clone, a restaging or a pause of commits.
+   */
   boolean isWaiting() {
     return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging || awaitsStraggler;
   }
@@ -210,7 +212,9 @@ final class TabletRepair {
     executeStep(step, planner);
   }
 
-  /** Returns whether the replies so far allow a publish or a clone. A straggler may be the source. */
+  /**
+   * Returns whether the replies so far allow a publish or a clone. A straggler may be the source.
+   */
   private boolean canFillGap(Tablet tablet, TabletObservation observation) {
     Partition partition = findPartition();
     if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
@@ -224,18 +228,18 @@ final class TabletRepair {
       Partition partition, Tablet tablet, TabletObservation observation) {
     context.divergence().recordObservation(partition, tablet, observation);
     return new RepairPlanner(
-            masterContext.getTransactionStore(),
-            partition,
-            tablet,
-            observation,
-            targetVersion,
-            context.divergence().listDivergedReplicas(partition.id(), tablet),
-            context.discardedRows().listSuspectReplicas(tablet, observation),
-            UnfinishedWrite.streamInPartition(masterContext.getImage(), partition)
-                .filter(write -> write.includesBucket(key.bucket()))
-                .toList(),
-            context.pins(),
-            nodes);
+        masterContext.getTransactionStore(),
+        partition,
+        tablet,
+        observation,
+        targetVersion,
+        context.divergence().listDivergedReplicas(partition.id(), tablet),
+        context.discardedRows().listSuspectReplicas(tablet, observation),
+        UnfinishedWrite.streamInPartition(masterContext.getImage(), partition)
+            .filter(write -> write.includesBucket(key.bucket()))
+            .toList(),
+        context.pins(),
+        nodes);
   }
 
   private void executeStep(RepairStep step, RepairPlanner planner) {

@@ -7,8 +7,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 
 /**
- * Fills the gaps of a tablet's voters while its repair waits for a slot, for a paused node or
- * for a clone, which can take hours. Loads stall as soon as two voters have a gap.
+ * Fills the gaps of a tablet's voters while its repair waits for a slot, for a paused node or for a
+ * clone, which can take hours. Loads stall as soon as two voters have a gap.
  *
  * <p>It changes no replica set, so it can run beside that repair. It does not retry: the tablet is
  * still due for its repair, and the publisher keeps naming it while loads wait.
@@ -44,7 +44,7 @@ final class VoterCatchUp {
               tablet.getKey(),
               /* move= */ null,
               planner -> planner.planVoterCatchUp(tablet.getValue()),
-/* skipsStragglers= */ true,
+              /* skipsStragglers= */ true,
               _ -> {
                 runningTablets.remove(tablet.getKey());
                 startQueuedTablets();

@@ -1,12 +1,13 @@
 package io.yardmaster.master.balance;
 
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.balance.HeatModel.LoadRate;
 import io.yardmaster.master.heat.RowSizes;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
-import io.yardmaster.cluster.MetadataStateMachine; import io.yardmaster.metadata.history.MemoryStore; 
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.MemoryStore;
 import java.util.Comparator;
 import java.util.List;
 

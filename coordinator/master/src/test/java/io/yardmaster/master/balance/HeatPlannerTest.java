@@ -2,12 +2,13 @@ package io.yardmaster.master.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.balance.HeatModel.LoadRate;
 import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.cluster.MetadataStateMachine; import io.yardmaster.metadata.history.MemoryStore; 
+import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -92,7 +93,10 @@ class HeatPlannerTest {
       nodes =
           nodes.plus(
               id,
-              node.toBuilder().setAddress("host" + id / 4 + ":" + id).setRack("r" + id / 4 % 3).build());
+              node.toBuilder()
+                  .setAddress("host" + id / 4 + ":" + id)
+                  .setRack("r" + id / 4 % 3)
+                  .build());
     }
     model.image =
         new MetadataImage(
@@ -110,16 +114,20 @@ class HeatPlannerTest {
     List<Move> moves = model.runSeconds(30);
 
     assertThat(sumSharingPenalties()).isLessThanOrEqualTo(penalty);
-    assertThat(moves.stream().map(move -> move.destination().getId() / 4).collect(Collectors.toSet()))
+    assertThat(
+            moves.stream().map(move -> move.destination().getId() / 4).collect(Collectors.toSet()))
         .hasSizeGreaterThan(moves.size() * 3 / 4);
   }
 
   private int sumSharingPenalties() {
     return model.image.getPartition(partitionId).layout().getTablets().stream()
-        .map(tablet -> tablet.replicas().stream().map(r -> model.image.getNode(r.nodeId())).toList())
+        .map(
+            tablet -> tablet.replicas().stream().map(r -> model.image.getNode(r.nodeId())).toList())
         .mapToInt(
             holders ->
-                holders.stream().mapToInt(node -> FailureDomains.getSharingPenalty(node, holders)).sum())
+                holders.stream()
+                    .mapToInt(node -> FailureDomains.getSharingPenalty(node, holders))
+                    .sum())
         .sum();
   }
 

@@ -172,7 +172,12 @@ public final class SyntheticJournal {
         .getPartitioningBuilder()
         .setKind(Partitioning.Kind.RANGE);
     for (int id = 0; id < columnCount; id++) {
-      table.getDefinitionBuilder().addColumnsBuilder().setName("c" + id).getColumnBuilder().setColumnId(id);
+      table
+          .getDefinitionBuilder()
+          .addColumnsBuilder()
+          .setName("c" + id)
+          .getColumnBuilder()
+          .setColumnId(id);
     }
     for (int day = 0; day < partitionCount; day++) {
       table

@@ -1,11 +1,11 @@
 package io.yardmaster.simulator.cluster;
 
-import java.util.Map;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.noop.NoopCounter;
 import io.yardmaster.simulator.runtime.Scheduler;
+import java.util.Map;
 
 /** Counts some of a coordinator's events in the run's counters, and drops other metrics. */
 final class EventCountingRegistry extends CompositeMeterRegistry {

@@ -74,8 +74,12 @@ abstract class HeatFixture extends ScriptedFixture {
   void delayNode(NodeHost node, Duration roundTrip) {
     for (CoordinatorHost coordinator : cluster.getCoordinators()) {
       Duration delay = roundTrip.dividedBy(2);
-      cluster.getNetwork().delayLink(new Network.Link(node.getAddress(), coordinator.getAddress()), delay);
-      cluster.getNetwork().delayLink(new Network.Link(coordinator.getAddress(), node.getAddress()), delay);
+      cluster
+          .getNetwork()
+          .delayLink(new Network.Link(node.getAddress(), coordinator.getAddress()), delay);
+      cluster
+          .getNetwork()
+          .delayLink(new Network.Link(coordinator.getAddress(), node.getAddress()), delay);
     }
   }
 

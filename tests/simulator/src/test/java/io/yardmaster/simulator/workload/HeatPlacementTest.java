@@ -12,8 +12,6 @@ import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The master spreads hot partitions while their loads go on. */
 class HeatPlacementTest extends HeatFixture {
@@ -27,7 +25,8 @@ class HeatPlacementTest extends HeatFixture {
     createTables(/* hotRate= */ 30);
     cluster
         .getNodes()
-        .forEach(node -> delayNode(node, Duration.ofMillis(scheduler.getRandom().nextInt(20, 200))));
+        .forEach(
+            node -> delayNode(node, Duration.ofMillis(scheduler.getRandom().nextInt(20, 200))));
 
     runLoads(Duration.ofSeconds(20));
 
