@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -23,7 +24,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -48,13 +49,13 @@ public final class KeyFilters {
   /** The delta of an upsert may need the replaced row, which is read in batches. */
   private static final long COST_PER_UPSERTED_ROW = 200;
 
-  private static final int MAX_RUNNING_BUILD_COUNT = 2;
   private static final int MAX_BACKOFF_SHIFT = 6;
   private static final int MAX_PARTITION_COUNT = 50_000;
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
 
   private static final class Entry {
     final AtomicLong missedCost = new AtomicLong();
+    final AtomicBoolean isStarting = new AtomicBoolean();
     volatile @Nullable PartitionKeyFilter filter;
 
     /** Each build that did not last doubles the misses before the next. */
@@ -89,7 +90,6 @@ public final class KeyFilters {
   private final CacheEnvironment environment;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
   private final KeyFilterMemory memory;
-  private final Semaphore buildPermits = new Semaphore(MAX_RUNNING_BUILD_COUNT);
 
   /** A partition's distribution columns never change. */
   private final Cache<Long, Entry> entriesByPartitionId =
@@ -150,14 +150,26 @@ public final class KeyFilters {
     entriesByPartitionId.invalidateAll();
   }
 
+  /** A filter that queued would hold its memory and its subscription, so a later miss retries. */
   private void tryStartBuild(Entry entry, Table table, long partitionId) {
-    if (buildPermits.tryAcquire()) {
-      var _ =
-          CompletableFuture.supplyAsync(
-                  () -> buildFilter(entry, table, partitionId), environment.buildExecutor())
-              .thenCompose(build -> build)
-              .whenComplete((_, _) -> buildPermits.release());
+    if (!hasBuildBacklog() && entry.isStarting.compareAndSet(false, true)) {
+      environment
+          .buildExecutor()
+          .execute(
+              () -> {
+                try {
+                  if (!hasBuildBacklog()) {
+                    var _ = buildFilter(entry, table, partitionId);
+                  }
+                } finally {
+                  entry.isStarting.set(false);
+                }
+              });
     }
+  }
+
+  private boolean hasBuildBacklog() {
+    return environment.admission().getQueue(ResourceGroup.CACHE_BUILDS).getWaitingCount() > 0;
   }
 
   private CompletableFuture<?> buildFilter(Entry entry, Table table, long partitionId) {
