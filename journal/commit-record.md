@@ -86,7 +86,7 @@ all batches in flight. The simulator's job does exactly this. Batches of several
 
 Until then replay refuses a pre-commit or a second phase with several tables, since `PrecommitLimit`, the reserved name and the row counts all assume one.
 
-**Indexes.** An index is an internal table that each load lists in `other_table_ids`. A missing entry is a wrong answer, so replay needs one more rule: a write to a base partition must come with a write
+**Indexes.** These are now built, with [another rule](secondary-indexes.md). The plan was: an index is an internal table that each load lists in `other_table_ids`. A missing entry is a wrong answer, so replay needs one more rule: a write to a base partition must come with a write
 to each of its *companion* partitions that the catalog lists, or the commit is refused retryably. That rule, and not the gate, stops a load that began before `CREATE INDEX`.
 A second phase must then be allowed companion writes, which its row counts ignore. Index tables count as tables of the load for its label, which is harmless because nobody can load them by name.
 

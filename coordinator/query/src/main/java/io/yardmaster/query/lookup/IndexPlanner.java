@@ -1,5 +1,7 @@
 package io.yardmaster.query.lookup;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.math.LongMath;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.yardmaster.engine.vector.Batch;
@@ -27,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the scans of one query while it runs. It reads the index entries of an equality or IN
- * list, and replaces the scan by seeks to their keys. A partition without entries is not read, and
- * one whose index is incomplete is scanned. Confined to the query's thread.
+ * list, and replaces the scan by seeks to their keys. A partition without entries is not read. If the
+ * index is incomplete for one, or seeks cost too much, the remaining partitions are scanned. Confined to the query's thread.
  */
 public final class IndexPlanner {
   /** Reads segments at the query's versions. */
@@ -180,55 +182,50 @@ public final class IndexPlanner {
 
   private @Nullable LogicalPlan tryNarrowScan(
       IndexSeek seek, Map<Long, SmallInput> entries, boolean mayBeCached) {
+    List<PartitionScan> partitions =
+        seek.partitions().stream()
+            .filter(read -> entries.containsKey(read.partition().id()) || !Companions.isComplete(seek.index(), read.partition().id()))
+            .toList();
     LogicalPlan.Scan scan = seek.scan();
-    List<LogicalPlan> inputs = new ArrayList<>();
-    List<String> scannedNames = new ArrayList<>();
-    long seekCount = 0;
-    for (PartitionScan partition : seek.partitions()) {
-      long partitionId = partition.partition().id();
-      if (Companions.isComplete(seek.index(), partitionId)) {
-        SmallInput partitionEntries = entries.get(partitionId);
-        if (partitionEntries == null) {
-          continue;
-        }
-        KeyedScan keyed = KeyedScan.create(scan, seek.table(), partition, partitionEntries);
-        long seekLimit =
-            Math.max(
-                MIN_SEEK_LIMIT, PartitionScan.estimateRowCount(List.of(partition)) / ROWS_PER_SEEK);
-        if (keyed.seekCount() <= seekLimit && inputs.size() < MAX_KEYED_SCAN_COUNT) {
-          inputs.add(keyed.plan());
-          seekCount += keyed.seekCount();
-          continue;
-        }
-      }
-      scannedNames.add(partition.partition().definition().getName());
-    }
-    if (scannedNames.size() == seek.partitions().size()
-        || (mayBeCached && (!scannedNames.isEmpty() || seekCount > MAX_SEEK_COUNT_OF_AGGREGATE))) {
+    List<LogicalPlan> inputs = tryCreateKeyedScans(seek, partitions, entries, mayBeCached);
+    if (inputs == null && (mayBeCached || partitions.size() == seek.partitions().size())) {
       return null;
     }
-    int keyedCount = inputs.size();
     descriptions.add(
         () ->
-            "IndexSeek in %s: of %d partitions, %d by key and %d scanned"
-                .formatted(
-                    seek.describeTarget(),
-                    seek.partitions().size(),
-                    keyedCount,
-                    scannedNames.size()));
-    if (!scannedNames.isEmpty()) {
-      inputs.add(
-          new LogicalPlan.Scan(
-              scan.tableId(),
-              scannedNames,
-              scan.columns(),
-              scan.predicate(),
-              scan.estimatedRowCount()));
+            "IndexSeek in %s: of %d partitions, %d %s"
+                .formatted(seek.describeTarget(), seek.partitions().size(), partitions.size(), inputs == null ? "scanned" : "by key"));
+    if (inputs == null) {
+      // A union with seeks would keep the operators above a large scan off the nodes.
+      List<String> names = partitions.stream().map(read -> read.partition().definition().getName()).toList();
+      return new LogicalPlan.Scan(scan.tableId(), names, scan.columns(), scan.predicate(), scan.estimatedRowCount());
     }
     return switch (inputs.size()) {
       case 0 -> new LogicalPlan.Values(scan.types(), List.of());
       case 1 -> inputs.getFirst();
       default -> new LogicalPlan.UnionAll(inputs);
     };
+  }
+
+  /** Returns one scan for each of {@code partitions}, or null if any of them must be scanned. */
+  private static @Nullable List<LogicalPlan> tryCreateKeyedScans(
+      IndexSeek seek, List<PartitionScan> partitions, Map<Long, SmallInput> entries, boolean mayBeCached) {
+    if (partitions.size() > MAX_KEYED_SCAN_COUNT) {
+      return null;
+    }
+    List<LogicalPlan> scans = new ArrayList<>();
+    long seekCount = 0;
+    for (PartitionScan partition : partitions) {
+      long partitionId = partition.partition().id();
+      if (!Companions.isComplete(seek.index(), partitionId)) {
+        return null;
+      }
+      KeyedScan keyed = KeyedScan.create(seek.scan(), seek.table(), partition, requireNonNull(entries.get(partitionId)));
+      scans.add(keyed.plan());
+      seekCount = LongMath.saturatedAdd(seekCount, keyed.seekCount());
+    }
+    long seekLimit =
+        Math.max(MIN_SEEK_LIMIT * partitions.size(), PartitionScan.estimateRowCount(partitions) / ROWS_PER_SEEK);
+    return seekCount <= seekLimit && (!mayBeCached || seekCount <= MAX_SEEK_COUNT_OF_AGGREGATE) ? scans : null;
   }
 }

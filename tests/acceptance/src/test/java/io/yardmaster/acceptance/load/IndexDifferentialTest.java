@@ -194,7 +194,7 @@ class IndexDifferentialTest {
         database
             .executeSql("EXPLAIN ANALYZE SELECT * FROM $db.t WHERE " + conditions.get(1))
             .toString();
-    if (execution.matches("(?s).*IndexSeek .* [1-9] by key.*")) {
+    if (execution.matches("(?s).*IndexSeek .*, [1-9] by key.*")) {
       keyedQueryCount++;
     }
   }

@@ -47,8 +47,8 @@ class IndexTest {
 
     assertThat(database.executeSql("SELECT id FROM $db.t WHERE code = 'c21' ORDER BY 1"))
         .containsExactly("[42]", "[43]");
-    assertThat(explainRun("code = 'c21'")).contains("of 20 partitions, 2 by key and 0 scanned");
-    assertThat(explainRun("code = 'absent'")).contains("of 20 partitions, 0 by key and 0 scanned");
+    assertThat(explainRun("code = 'c21'")).contains("of 20 partitions, 2 by key");
+    assertThat(explainRun("code = 'absent'")).contains("of 20 partitions, 0 by key");
     assertThat(database.executeSql("EXPLAIN SELECT id FROM $db.t WHERE code = 'c21'").toString())
         .contains("IndexSeek in t by code, for 20 of 20 partitions");
   }
@@ -221,7 +221,7 @@ class IndexTest {
       String condition = "code = 'c%d'".formatted(id);
       assertThat(database.executeSql("SELECT id FROM $db.t WHERE " + condition))
           .containsExactly("[" + id + "]");
-      assertThat(explainRun(condition)).contains("1 by key and 0 scanned");
+      assertThat(explainRun(condition)).contains("1 by key");
     }
   }
 
