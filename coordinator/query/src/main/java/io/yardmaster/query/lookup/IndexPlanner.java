@@ -1,9 +1,10 @@
 package io.yardmaster.query.lookup;
 
 import static java.util.Objects.requireNonNull;
-import com.google.common.math.LongMath;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the scans of one query while it runs. It reads the index entries of an equality or IN
- * list, and replaces the scan by seeks to their keys. A partition without entries is not read. If the
- * index is incomplete for one, or seeks cost too much, the remaining partitions are scanned. Confined to the query's thread.
+ * list, and replaces the scan by seeks to their keys. A partition without entries is not read. If
+ * the index is incomplete for one, or seeks cost too much, the remaining partitions are scanned.
+ * Confined to the query's thread.
  */
 public final class IndexPlanner {
   /** Reads segments at the query's versions. */
@@ -184,7 +186,10 @@ public final class IndexPlanner {
       IndexSeek seek, Map<Long, SmallInput> entries, boolean mayBeCached) {
     List<PartitionScan> partitions =
         seek.partitions().stream()
-            .filter(read -> entries.containsKey(read.partition().id()) || !Companions.isComplete(seek.index(), read.partition().id()))
+            .filter(
+                read ->
+                    entries.containsKey(read.partition().id())
+                        || !Companions.isComplete(seek.index(), read.partition().id()))
             .toList();
     LogicalPlan.Scan scan = seek.scan();
     List<LogicalPlan> inputs = tryCreateKeyedScans(seek, partitions, entries, mayBeCached);
@@ -194,11 +199,17 @@ public final class IndexPlanner {
     descriptions.add(
         () ->
             "IndexSeek in %s: of %d partitions, %d %s"
-                .formatted(seek.describeTarget(), seek.partitions().size(), partitions.size(), inputs == null ? "scanned" : "by key"));
+                .formatted(
+                    seek.describeTarget(),
+                    seek.partitions().size(),
+                    partitions.size(),
+                    inputs == null ? "scanned" : "by key"));
     if (inputs == null) {
       // A union with seeks would keep the operators above a large scan off the nodes.
-      List<String> names = partitions.stream().map(read -> read.partition().definition().getName()).toList();
-      return new LogicalPlan.Scan(scan.tableId(), names, scan.columns(), scan.predicate(), scan.estimatedRowCount());
+      List<String> names =
+          partitions.stream().map(read -> read.partition().definition().getName()).toList();
+      return new LogicalPlan.Scan(
+          scan.tableId(), names, scan.columns(), scan.predicate(), scan.estimatedRowCount());
     }
     return switch (inputs.size()) {
       case 0 -> new LogicalPlan.Values(scan.types(), List.of());
@@ -209,7 +220,10 @@ public final class IndexPlanner {
 
   /** Returns one scan for each of {@code partitions}, or null if any of them must be scanned. */
   private static @Nullable List<LogicalPlan> tryCreateKeyedScans(
-      IndexSeek seek, List<PartitionScan> partitions, Map<Long, SmallInput> entries, boolean mayBeCached) {
+      IndexSeek seek,
+      List<PartitionScan> partitions,
+      Map<Long, SmallInput> entries,
+      boolean mayBeCached) {
     if (partitions.size() > MAX_KEYED_SCAN_COUNT) {
       return null;
     }
@@ -220,12 +234,18 @@ public final class IndexPlanner {
       if (!Companions.isComplete(seek.index(), partitionId)) {
         return null;
       }
-      KeyedScan keyed = KeyedScan.create(seek.scan(), seek.table(), partition, requireNonNull(entries.get(partitionId)));
+      KeyedScan keyed =
+          KeyedScan.create(
+              seek.scan(), seek.table(), partition, requireNonNull(entries.get(partitionId)));
       scans.add(keyed.plan());
       seekCount = LongMath.saturatedAdd(seekCount, keyed.seekCount());
     }
     long seekLimit =
-        Math.max(MIN_SEEK_LIMIT * partitions.size(), PartitionScan.estimateRowCount(partitions) / ROWS_PER_SEEK);
-    return seekCount <= seekLimit && (!mayBeCached || seekCount <= MAX_SEEK_COUNT_OF_AGGREGATE) ? scans : null;
+        Math.max(
+            MIN_SEEK_LIMIT * partitions.size(),
+            PartitionScan.estimateRowCount(partitions) / ROWS_PER_SEEK);
+    return seekCount <= seekLimit && (!mayBeCached || seekCount <= MAX_SEEK_COUNT_OF_AGGREGATE)
+        ? scans
+        : null;
   }
 }
