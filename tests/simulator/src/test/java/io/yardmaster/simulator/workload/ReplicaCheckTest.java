@@ -179,7 +179,11 @@ class ReplicaCheckTest {
       scheduler.runFor(Duration.ofSeconds(10));
       cluster.getNodes().forEach(NodeHost::startIfDead);
 
-      assertThat(finishFirstPass()).isEqualTo("64 tablets checked, 0 incomplete, 0 inconsistent");
+      // The pass may end before the nodes start. The next one then retries its tablets at once.
+      assertThat(finishFirstPass()).startsWith("64 tablets checked");
+      scheduler.runFor(STEP);
+      assertThat(JobCodec.decodeProgress(listJobs().getLast()).getDetail())
+          .endsWith(" 0 incomplete, 0 inconsistent");
       assertThat(readReplicaIds).hasSize(REPLICA_COUNT);
     }
 
