@@ -37,8 +37,10 @@ The machine was shared, with a load average of 30 to 50 on 32 cores. Each row is
 | The small input as top rows | 0.35, 800, without tracking numbers | 9 / 86 | 7 / 72 | 35 / 542 | 55 / 603 |
 | With keyed views and lists for each tablet | The same | 1,864; 45% of all queries failed | 1,850 | Over half failed | Over half failed |
 | With the index too | 0.1, 300, all six | 15 / 93 | 14 / 99 | 14 / 116 | 16 / 154 |
+| The same | 0.35, 1,050, all six | 5 / 79 | 4 / 82 | 4 / 81 | 5 / 76 |
 
-No answer was wrong. **G24 is not shown,** and the cause of the fourth row is not established. In it, the list and the join missed the cache and filled the medium queue with scans of all shipments, while 66 threads waited for
+The last row is 35% of G24 on 12 cores: a p99 of 76 ms beside 11,550 changed rows a second, with 5.8 cores on the coordinators (1.3 of them JIT) and 1.2 on the nodes. There, a keyed view can serve the join.
+No answer was wrong. **G24 was not run at full size,** and the cause of the fourth row is not established. In it, the list and the join missed the cache and filled the medium queue with scans of all shipments, while 66 threads waited for
 the 12 cores. The join then builds both a keyed view and the top rows of its small input, which may be more than those cores can do beside the scans.
 
 In the third row, 43% of the coordinators' samples were background sweeps of the cache, mostly compactions of the entries with a row for each shipment, and a quarter were `DictionaryEncoder.sortValues`. Planning took 3%.
