@@ -78,6 +78,8 @@ machine, where most loads failed. It verified 34,923 answers without a violation
 
 ## For the key index and keyed views
 
+The [key index](key-index.md) has since been built, and the wait for a rebuild has a limit.
+
 - Above one key for each 1,024 stored rows, a read is a whole pass, so its cost follows the number of reads and not of keys. At 535,000 rows a second nothing but an index in memory keeps panels fresh.
 - A table with a sequence column reads before and after images, and starts a new group whenever a key repeats. With hot keys that is two reads for each version, and a gap beyond 32.
 - `KeySeekPlan` boxes and sorts every key on the coordinator, also when it then plans one pass.
