@@ -45,6 +45,9 @@ public final class LoadMemory {
    */
   private static final int MAX_TABLET_COUNT_FOR_LARGE_CHUNKS = 512;
 
+  /** JSON with its keys is about three times the size of its rows. */
+  private static final int MAX_TEXT_BYTES_PER_ROW_BYTE = 4;
+
   /** Text is in the reader, in the current row and in the batch. */
   private static final int TEXT_COPY_COUNT = 3;
 
@@ -102,7 +105,10 @@ public final class LoadMemory {
     this.rowHolder = rowHolder;
   }
 
-  /** Reserves for a whole input of {@code byteCount} that can join a group, or else for a chunk. */
+  /**
+   * Reserves for a whole input of {@code byteCount} that can join a group, or else for a chunk.
+   * {@link Long#MAX_VALUE} is a long input of unknown length.
+   */
   public void expectInput(long byteCount) {
     if (hasStalled || byteCount <= expectedInputBytes) {
       return;
@@ -214,7 +220,7 @@ public final class LoadMemory {
 
   /** Makes room for more buffered rows. Returns false if the load must write them instead. */
   boolean tryGrowChunk() {
-    return canJoinGroup() ? tryGrowBuffer() : tryDoubleChunk();
+    return (canJoinGroup() && !isInputTooLargeForGroup()) ? tryGrowBuffer() : tryDoubleChunk();
   }
 
   /** Returns what a load has reserved for a group, once the replicas have its first rows. */
@@ -335,6 +341,12 @@ public final class LoadMemory {
   private void shrinkTo(long totalBytes) {
     reservation.shrinkTo(totalBytes);
     reservedBytes = Math.min(reservedBytes, totalBytes);
+  }
+
+  /** A full buffer would become one chunk, for whose write the reading would have to pause. */
+  private boolean isInputTooLargeForGroup() {
+    return expectedInputBytes != Long.MAX_VALUE
+        && expectedInputBytes > MAX_TEXT_BYTES_PER_ROW_BYTE * pool.getMaxBufferBytes();
   }
 
   private boolean canJoinGroup() {

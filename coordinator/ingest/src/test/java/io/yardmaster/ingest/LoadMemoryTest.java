@@ -89,6 +89,18 @@ class LoadMemoryTest {
         .isEqualTo(LoadMemory.estimateGroupedBytes(isFlushed ? 0 : rowBytes));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000000, true", "500000000, false", Long.MAX_VALUE + ", true"})
+  void buffersForGroupUnlessInputIsKnownToBeTooLarge(long inputBytes, boolean isBuffered) {
+    memory.setRowHolder(new FakeRowHolder());
+    memory.expectInput(inputBytes);
+
+    memory.setBufferBytes(2 * MIB);
+    var _ = memory.tryGrowChunk();
+
+    assertThat(memory.isChunkFull()).isEqualTo(!isBuffered);
+  }
+
   @Test
   void twoPhaseLoadWaitsUntilMemoryIsReleased() {
     LoadMemory twoPhase = pool.createMemory(1, "loader", 10, /* twoPhase= */ true);
