@@ -191,8 +191,13 @@ public final class PrecommitStore implements LoadCommitter {
     long txnId = load.label().getPrecommitTxnId();
     UnfinishedTransaction precommit = image.unfinishedTransactions().get(txnId);
     if (precommit == null || !SecondPhaseCommitter.hasUnwrittenRows(precommit, image)) {
-      throw new YardmasterException(
-          ErrorCode.CONFLICT, "txnId=%d has no rows left to write".formatted(txnId));
+      // A forward that got no reply may have committed it.
+      return context
+          .findEarlierResult(load.schema().databaseId(), load.label())
+          .orElseThrow(
+              () ->
+                  new YardmasterException(
+                      ErrorCode.CONFLICT, "txnId=%d has no rows left to write".formatted(txnId)));
     }
     return commitLoggedRows(
         load, precommit.getLoggedRows(), image.partitions()::containsKey, delegate);

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.common.EventLoop;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.ingest.proto.TakeStreamReply;
@@ -31,6 +32,9 @@ final class RowStreamReader {
 
   /** A reply must fit a frame (N4). */
   private static final long MAX_PEER_STREAM_BYTES = 8 << 20;
+
+  /** A peer that takes longer is short of CPU time, so the nodes are asked as well. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(150);
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -67,16 +71,31 @@ final class RowStreamReader {
       localReads.increment();
       return CompletableFuture.completedFuture(cached);
     }
-    return takeFromPeer(rows)
-        .thenCompose(
-            stream -> {
-              if (stream.size() == byteCount) {
-                peerReads.increment();
-                return CompletableFuture.completedFuture(stream);
+    CompletableFuture<ByteString> result = new CompletableFuture<>();
+    CompletableFuture<Void> scanDue = new CompletableFuture<>();
+    EventLoop.Cancellable timer = context.loop().schedule(HEDGE_DELAY, () -> scanDue.complete(null));
+    result.thenRun(timer::cancel);
+    CompletableFuture<Void> peerAnswered =
+        takeFromPeer(rows)
+            .thenAccept(
+                stream -> {
+                  if (stream.size() != byteCount) {
+                    scanDue.complete(null);
+                  } else if (result.complete(stream)) {
+                    peerReads.increment();
+                  }
+                });
+    scanDue
+        .thenCompose(_ -> result.isDone() ? result : scanExtents(rows))
+        .whenComplete(
+            (stream, failure) -> {
+              if (failure != null) {
+                peerAnswered.thenRun(() -> result.completeExceptionally(failure));
+              } else if (result.complete(stream)) {
+                nodeReads.increment();
               }
-              nodeReads.increment();
-              return scanExtents(rows);
             });
+    return result;
   }
 
   /** Reads the bytes at {@code byteOffset} of a stream that this coordinator has written. */

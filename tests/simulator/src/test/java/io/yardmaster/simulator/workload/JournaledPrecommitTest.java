@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.simulator.cluster.CoordinatorHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -113,8 +114,13 @@ class JournaledPrecommitTest extends ScriptedFixture {
   }
 
   CompletableFuture<TwoPhaseCommit.Result> startCommit(long txnId) {
-    return new TwoPhaseCommit(getServices().loads())
-        .commitTransaction(getServices().context().metadata().getTransaction(txnId));
+    return startCommit(cluster.getCoordinators().getFirst(), txnId);
+  }
+
+  CompletableFuture<TwoPhaseCommit.Result> startCommit(CoordinatorHost receiver, long txnId) {
+    CoordinatorHost.Services services = receiver.getServices();
+    return new TwoPhaseCommit(services.loads())
+        .commitTransaction(services.context().metadata().getTransaction(txnId));
   }
 
   void assertCommitBecomesVisible(long txnId) {

@@ -1,5 +1,8 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.simulator.cluster.CoordinatorHost;
+import io.yardmaster.simulator.runtime.Network;
+import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -89,6 +92,56 @@ class LoggedPrecommitTest extends JournaledPrecommitTest {
     restartCoordinators();
 
     assertCommitBecomesVisible(txnId);
+  }
+
+  @Test
+  void readsRowsFromNodesWhileTheirCoordinatorIsSlow() {
+    CoordinatorHost owner = findOwner();
+    CoordinatorHost receiver = findOtherFollower(owner);
+    long txnId = getResult(startLoad(receiver.getServices(), /* twoPhase= */ true)).txnId();
+    cluster
+        .getNetwork()
+        .delayLink(new Network.Link(receiver.getAddress(), owner.getAddress()), STEP);
+
+    CompletableFuture<TwoPhaseCommit.Result> commit = startCommit(owner, txnId);
+    scheduler.runFor(Duration.ofMillis(250));
+
+    assertThat(commit).isCompletedWithValueMatching(TwoPhaseCommit.Result::success);
+    assertRowCount(2);
+  }
+
+  @Test
+  void reportsCommitWhoseForwardGotNoReply() {
+    CoordinatorHost owner = findOwner();
+    CoordinatorHost receiver = findOtherFollower(owner);
+    long txnId = precommitRow();
+    cluster
+        .getNetwork()
+        .delayLink(new Network.Link(owner.getAddress(), receiver.getAddress()), STEP);
+
+    CompletableFuture<TwoPhaseCommit.Result> commit = startCommit(receiver, txnId);
+    scheduler.runFor(RELOCATION_TIME);
+
+    assertThat(commit).isCompletedWithValueMatching(TwoPhaseCommit.Result::success);
+    assertRowCount(2);
+  }
+
+  private CoordinatorHost findOwner() {
+    long tableId = getPartition().tableId();
+    return cluster.getCoordinators().stream()
+        .filter(
+            host ->
+                host.getServices().context().ownership().routeLoad(tableId, 0, Integer.MAX_VALUE)
+                    == null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private CoordinatorHost findOtherFollower(CoordinatorHost excluded) {
+    return cluster.getCoordinators().stream()
+        .filter(host -> !host.equals(excluded) && !host.equals(cluster.getMaster()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<PrecommitRedoLog> listLogs() {
