@@ -76,7 +76,7 @@ The price of a queue for each hold: a commit of two tables can wait for their ho
 A pipelined batch expects the offsets that its predecessor sets, so it needs `predecessor_txn_id` only across sources. Pausing or altering the job raises the step, which refuses
 all batches in flight. The simulator's job does exactly this. Batches of several jobs can share a transaction; the refusal names one job, and the others are written again.
 
-**Shared redo logs of two-phase loads.** The log is an internal table in the load's database, with one partition for each segment.
+**Shared redo logs of two-phase loads** ([built differently](shared-precommits.md)). The log is an internal table in the load's database, with one partition for each segment.
 
 1. A group of first phases is one ordinary commit into the log. It gains `repeated Precommit precommits`, each with its own `txn_id`, label, names, timeout, described writes and the
    position of its rows. Replay checks each as it checks a journaled pre-commit today, names a refused one in `refused_labels`, and stores the position in place of `rows`.

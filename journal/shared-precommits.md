@@ -73,3 +73,10 @@ DUPLICATE tables and commutative aggregates allow. It was not built.
 
 Flink's connector, with 200 writers into one table and a killed master, loaded every id once, in fewer versions than loads (`FlinkConnectorTest`, tagged `long`). Real nodes kept a logged load across the loss of each disk in turn (`PrecommitRepairTest`).
 The simulator draws both size limits, and checks after each record that every extent is visible and that no sealed log outlives its references.
+
+| Seeded defect | Seeds with a violation, of 30 |
+|---|---|
+| A sealed log outlives its last pre-commit | 8 |
+| A writer never seals its log | 8 |
+| An extent names the version before its own | **0**: most reads come from memory, and refusals are allowed. 11 cases of `LoggedPrecommitTest` fail. |
+| None | 0 of 150, with 1,683 logged pre-commits and 52 relocations |

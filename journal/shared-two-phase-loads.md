@@ -17,7 +17,7 @@ Only the last option was built. The others were rejected on paper.
 | The journal, then the label index on disk | That store never deletes, since exports and snapshots read it at earlier indexes. It would need deletion that respects them. |
 | **The journal, then the image** | A pre-commit is one journal record. Snapshots, catch-up, the digest and export already cover the image, and the rows go when their transaction leaves it. The costs are rows in the Raft log and on every coordinator's heap. |
 
-Hence two bounds: 64 KiB for a load (a setting), and 16 MiB for all, which replay enforces. A load beyond either is staged as before, so the
+Hence two bounds: 64 KiB for a load (a setting), and 16 MiB for all, which replay enforces. A load beyond either is [logged](shared-precommits.md) or staged, so the
 bounds refuse nothing. So is one whose sums need a lookup. The same total also bounds the number of loads, at 1 KiB each.
 
 ## What decides a load

@@ -1,8 +1,8 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.common.EventLoop;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.proto.TakeStreamReply;
 import io.yardmaster.ingest.proto.TakeStreamRequest;
 import io.yardmaster.ingest.transaction.TransactionContext;
@@ -73,7 +73,8 @@ final class RowStreamReader {
     }
     CompletableFuture<ByteString> result = new CompletableFuture<>();
     CompletableFuture<Void> scanDue = new CompletableFuture<>();
-    EventLoop.Cancellable timer = context.loop().schedule(HEDGE_DELAY, () -> scanDue.complete(null));
+    EventLoop.Cancellable timer =
+        context.loop().schedule(HEDGE_DELAY, () -> scanDue.complete(null));
     result.thenRun(timer::cancel);
     CompletableFuture<Void> peerAnswered =
         takeFromPeer(rows)

@@ -1,6 +1,5 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.simulator.cluster.CoordinatorHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -11,6 +10,7 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.simulator.cluster.CoordinatorHost;
-import io.yardmaster.simulator.runtime.Network;
-import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
