@@ -46,6 +46,7 @@ final class StageLauncher {
   private static final long MAX_TOTAL_BROADCAST_BYTES = 12 << 20;
 
   private static final int LIMIT_STEP_GROWTH = 16;
+  private static final long MAX_SMALL_STAGE_ROW_COUNT = 100_000;
 
   private final AttemptResources resources;
   private final @Nullable Supplier<CacheReader> cacheReaders;
@@ -121,7 +122,7 @@ final class StageLauncher {
       return lookUpCache.openRows(template, () -> scanStage(context), sources::add);
     }
     if (context.history() != null
-        && (mode instanceof CacheMode.SingleVersion || TabletKeyLists.find(template) != null)) {
+        && (mode instanceof CacheMode.SingleVersion || hasKeyListInLargeTablets(template))) {
       Stage seeks = createScanStage(template, template.getPartitions());
       if (context.history().isCheapSeek(seeks.partitions())) {
         sources.add(PartitionSource.SCANNED, seeks.partitions().size());
@@ -219,6 +220,12 @@ final class StageLauncher {
             new CacheMode.Incremental(views).describeMode()
                 + PartitionSource.formatCounts(sources));
     return new CachedStates(template, stage, states);
+  }
+
+  /** In small tablets, one entry for all keys is cheap, and spares the calls to the nodes. */
+  private static boolean hasKeyListInLargeTablets(FragmentTemplate template) {
+    return PartitionScan.estimateRowCount(template.getPartitions()) > MAX_SMALL_STAGE_ROW_COUNT
+        && TabletKeyLists.find(template) != null;
   }
 
   private boolean hasVaryingTime(FragmentTemplate template, StageViews views) {
