@@ -44,6 +44,8 @@ final class KeyedSources {
    */
   private static final long MAX_REFERENCES_PER_ROW = 4;
 
+  private static final long MAX_INDEXED_REFERENCES_PER_ROW = 2_000;
+
   /** How the operators above a scan use its rows. */
   enum Use {
     /** Each result row has one of them, so the scan's conjuncts can follow all operators. */
@@ -140,30 +142,57 @@ final class KeyedSources {
     return new KeyedRelation(plan, Expressions.referenceColumns(scan.types()), remaining);
   }
 
-  /** Adds the index that finds the keys which refer to a changed row of the last source. */
+  /**
+   * Adds the index that finds the keys which refer to a changed row of the last source, unless so
+   * many do that a new pass over all keys is about as cheap.
+   */
   void addDimensionIndex(KeyedPlan left, int leftColumn) {
-    switch (left) {
+    Entry dimension = entries.getLast();
+    Entry index = createDimensionIndex(left, leftColumn);
+    if (index != null
+        && countRows(index.table(), Long.MAX_VALUE)
+            <= MAX_INDEXED_REFERENCES_PER_ROW * countRows(dimension.table(), Long.MAX_VALUE)) {
+      entries.add(index);
+      return;
+    }
+    KeyedView.Source source = dimension.source();
+    KeyedView.Source unindexed =
+        new KeyedView.Source(
+            source.tableId(),
+            source.partitionIds(),
+            source.layout(),
+            KeyedView.Role.UNINDEXED_DIMENSION);
+    entries.set(entries.size() - 1, new Entry(unindexed, dimension.table(), true, List.of(), null));
+  }
+
+  /**
+   * Returns null unless {@code column} has the values of a column of a source with the shared key.
+   */
+  private @Nullable Entry createDimensionIndex(KeyedPlan plan, int column) {
+    return switch (plan) {
       case KeyedPlan.Source(int index, _)
           when entries.get(index).source().role() == KeyedView.Role.SHARED -> {
         Entry entry = entries.get(index);
-        KeyedView.Source source = createIndex(entry.source(), List.of(leftColumn), leftColumn);
-        entries.add(new Entry(source, entry.table(), false, List.of(), null));
+        yield new Entry(
+            createIndex(entry.source(), List.of(column), column),
+            entry.table(),
+            false,
+            List.of(),
+            null);
       }
-      case KeyedPlan.Filter filter -> addDimensionIndex(filter.input(), leftColumn);
-      case KeyedPlan.FirstRow firstRow -> addDimensionIndex(firstRow.input(), leftColumn);
+      case KeyedPlan.Filter filter -> createDimensionIndex(filter.input(), column);
+      case KeyedPlan.FirstRow firstRow -> createDimensionIndex(firstRow.input(), column);
       case KeyedPlan.Project(KeyedPlan input, List<Expr> expressions)
-          when findKeyColumn(expressions.get(leftColumn)) >= 0 ->
-          addDimensionIndex(input, findKeyColumn(expressions.get(leftColumn)));
+          when findKeyColumn(expressions.get(column)) >= 0 ->
+          createDimensionIndex(input, findKeyColumn(expressions.get(column)));
       case KeyedPlan.Join join -> {
         int leftWidth = join.left().types().size();
-        addDimensionIndex(
-            leftColumn < leftWidth ? join.left() : join.right(),
-            leftColumn < leftWidth ? leftColumn : leftColumn - leftWidth);
+        yield column < leftWidth
+            ? createDimensionIndex(join.left(), column)
+            : createDimensionIndex(join.right(), column - leftWidth);
       }
-      default ->
-          throw new NotKeyedException(
-              "it joins a dimension on an expression, an aggregate or another dimension");
-    }
+      default -> null;
+    };
   }
 
   /** Returns the column whose values, and so whose hashes, {@code expression} keeps; or -1. */

@@ -34,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keyed views on a virtual clock: old images, slow builds, gaps, memory limits and costs. */
 class KeyedViewTest {
@@ -90,6 +92,32 @@ class KeyedViewTest {
     assertThat(answers.stream().map(fixture::awaitRows)).isEqualTo(expectedAnswers);
     assertThat(fixture.getCount("yardmaster.query.result_cache.requests", "result", "hit"))
         .isGreaterThanOrEqualTo(4);
+  }
+
+  /** Few hubs have no index, so a change of one builds the outer views again from memory. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5_000})
+  void followsAChangingDimension(long rowCountOfFacts) {
+    warehouse.setRowCountStatistics(rowCountOfFacts + 100);
+    Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
+    warehouse.loadRow(hubs, 1L, 0L, 0L, 0L);
+    LogicalPlan facts = createJoin(Kind.INNER).getInputs().getFirst();
+    PlanNode.Join.Key key =
+        PlanNode.Join.Key.newBuilder().setLeftColumn(HUB).setRightColumn(ID).build();
+    LogicalPlan plan =
+        sumWeights(
+            new LogicalPlan.Join(Kind.LEFT, facts, scanTable(hubs), List.of(key), null, 100),
+            facts.types().size() + HUB);
+    buildView(plan);
+    double buildCount = countBuilds();
+
+    for (long hub = 1; hub <= 3; hub++) {
+      warehouse.loadRow(hubs, 1L, hub, hub, 0L);
+      warehouse.loadRandomRows(events, 5, random);
+      assertThat(runQuery(plan, warehouse.getImage())).isTrue();
+    }
+
+    assertThat(countBuilds() - buildCount).isEqualTo(rowCountOfFacts == 1 ? 0 : 3);
   }
 
   @Test
@@ -264,6 +292,10 @@ class KeyedViewTest {
     assertThat(fixture.awaitRows(fixture.startReader(result)))
         .isEqualTo(warehouse.computeExpectedRows(plan, image));
     return result.describeExecution().toString().contains("source=maintained");
+  }
+
+  private double countBuilds() {
+    return fixture.getCount("yardmaster.query.result_cache.builds", "result", "scanned");
   }
 
   private double getKeyedBytes() {

@@ -61,6 +61,15 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
    */
   public KeyedState applyDeltas(
       KeyedInputs target, List<List<Delta>> deltasBySource, MemoryPool memory) {
+    for (int index = 0; index < deltasBySource.size(); index++) {
+      KeyedView.Source source = inputs.view().sources().get(index);
+      if (source.role() == KeyedView.Role.UNINDEXED_DIMENSION
+          && WeightedRows.sumDeltas(deltasBySource.get(index), source.layout().getTypes())
+                  .getRowCount()
+              > 0) {
+        return new KeyedState(target, ImmutableMap.of());
+      }
+    }
     // One source changes at a time. Dimensions are last, when their indexes match the other
     // sources.
     List<Change> changes = new ArrayList<>();

@@ -19,6 +19,8 @@ public record KeyedView(KeyedPlan plan, List<Source> sources) {
      * it.
      */
     DIMENSION,
+    /** The key of a dimension without an index. Any change of it needs new outer views. */
+    UNINDEXED_DIMENSION,
     /** Any other column. Column 0 has the shared key, and the plan does not read the source. */
     INDEX
   }

@@ -3,6 +3,7 @@ package io.yardmaster.resultcache.view;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.vector.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the replies to {@link ViewDefinition#getBuildPlan} as they arrive. Its methods throw
@@ -13,6 +14,7 @@ public final class ViewBuilder {
 
   private final ViewDefinition definition;
   private Aggregator merger;
+  private @Nullable SeriesCutoffs cutoffs;
   private long rowsUntilTruncation = MIN_ROWS_BETWEEN_TRUNCATIONS;
 
   ViewBuilder(ViewDefinition definition) {
@@ -21,19 +23,21 @@ public final class ViewBuilder {
   }
 
   public void addBatch(Batch rows) {
-    merger.addBatch(rows);
-    rowsUntilTruncation -= rows.getRowCount();
+    Batch candidates = cutoffs == null ? rows : cutoffs.removeLaterRows(rows);
+    merger.addBatch(candidates);
+    rowsUntilTruncation -= candidates.getRowCount();
     if (definition.getTruncation() != null && rowsUntilTruncation < 0) {
       Batch keptRows = definition.truncateRows(merger.finish());
       merger = definition.getLayout().createMerger();
       merger.addBatch(keptRows);
+      cutoffs = new SeriesCutoffs(definition, keptRows);
       rowsUntilTruncation = Math.max(MIN_ROWS_BETWEEN_TRUNCATIONS, keptRows.getRowCount());
     }
   }
 
   /** Returns the working memory, which may be ten times the size of the finished state. */
   public long getRetainedBytes() {
-    return merger.getRetainedBytes();
+    return merger.getRetainedBytes() + (cutoffs == null ? 0 : cutoffs.getRetainedBytes());
   }
 
   public ViewState finish() {

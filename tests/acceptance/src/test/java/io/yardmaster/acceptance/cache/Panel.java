@@ -69,7 +69,8 @@ record Panel(String template) {
                   |epoch {operator} ?epoch|timestampdiff(MINUTE, seen, '?seen') {operator} 20|(seen > '?seen' OR seen IS NULL)
                   keyed := SELECT {group}, {exact} FROM {relation} WHERE {outer} GROUP BY 1|SELECT {exact}, {exact} FROM {relation} WHERE {outer}\
                   |SELECT {column}, {column}, id FROM {relation} WHERE {outer} ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
-                  |SELECT {group}, {exact} FROM {relation} WHERE {outer} GROUP BY 1|{latest}|{latest}|{distinct}
+                  |SELECT {group}, {exact} FROM {relation} WHERE {outer} GROUP BY 1|{latest}|{latest}|{distinct}\
+                  |SELECT a.hub, count(*), count(b.id) FROM #table a LEFT JOIN #other b ON {key} AND b.hub < 2 GROUP BY 1
                   relation := {pair}|{pair}|{pair}|{matched}|{matched}|{unmatched}|{counted}|{dimension}
                   pair := (SELECT a.id, a.ts, a.hub, b.weight, a.price, b.ratio, b.status, a.seen, b.epoch, b.stops FROM {pairs}) j
                   pairs := #table a {join} #other b ON {key}|#table a {join} #other b ON {key} AND a.weight {operator} b.weight\
