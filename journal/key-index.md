@@ -74,7 +74,7 @@ Each of these defects was put into the code by hand, to see which of the 39 case
 | A delete marker leaves its key | 5 |
 | An equal sequence value is rejected | 5 |
 
-`CacheDifferentialTest` fails if `TopRowChanges` keeps retracted rows.
+When `TopRowChanges` kept retracted rows, one run of `CacheDifferentialTest` found no wrong answer, probably because few of its changes are large enough. `TopRowChangesTest` was added, and fails then.
 
 ## Not done
 
