@@ -80,6 +80,18 @@ An index added a fifth to the rowsets. The first one nearly doubles the write ca
 With the customer index, a customer's list took 15 / 102 ms instead of 6 / 385, and the summary 10 / 68 instead of 5 / 51: seeks are slower than a hit in the result cache, and faster than a miss.
 The benchmark keeps only the index on the tracking number.
 
+At scale 0.4, on a build that also had the later work on joins and key look-ups, 1,200 queries a second ran beside 13,200 changed rows with a p99 of 20 ms, and 5 / 21 ms by tracking number. The nodes used 1.3 cores and the coordinators 5.1.
+
+With 61,000 changed rows a second for 25 s, and one query a second:
+
+| Indexes on both tables | Loads, p50 / p99 | Rowsets | Write calls | Nodes' cores | Nodes' disk writes, MB/s |
+|---|---|---|---|---|---|
+| None | 32 / 94 | 16,312 | 2,040 | 1.09 | 51 |
+| Tracking number | 36 / 112 | 19,160 | 3,583 | 1.27 | 71 |
+| Tracking number and customer | 40 / 99 | 22,236 | 3,570 | 1.20 | 82 |
+
+The disk writes grow more than the entries' bytes explain. That was not investigated; hashes arrive in random order and into few tablets, which may make compaction rewrite more.
+
 ## Evidence
 
 Defects were injected one at a time. The simulator's rule `INDEX` compares the catalog with the requests that the nodes received; half of its 100 seeds have indexes.
@@ -97,6 +109,9 @@ Defects were injected one at a time. The simulator's rule `INDEX` compares the c
 | NULL keys are left out of the seeks | Comparison | 5 tables |
 | An incomplete partition is read through the index | Comparison | 5 tables |
 
+One run by hand had three coordinators, a writer and a reader. A build of 2 million rows was cancelled and continued. During it and three more builds, one process was killed each time: the job's runner, each other coordinator, and a node.
+Each build ended within 8 s of the kill, and all 289 look-ups were right. After `TRUNCATE ... FORCE`, the master added a segment.
+
 **What the tests missed,** and a second reading found. Since a segment has its table's id, the fence of an `INSERT OVERWRITE` covered it, and refused the statement's own commit. And the master's check of concurrent keys took
 two commits into different partitions for overlapping. Code that reads the partitions of a commit must ask whether it means segments too.
 
@@ -104,10 +119,10 @@ The first version sought keys in the complete partitions and scanned the others,
 
 ## Not done
 
-- The goal's full rate was not run. Neither was a segment of 250 million entries a bucket, nor the master's rule for replacing one; the simulator adds segments by command.
-- A join on an indexed column does not use the index, nor does a scan inside a CTE that is read twice.
+- The goal's full rate was not run. Neither was a segment of 250 million entries a bucket. No automated test covers the master's rule for replacing one; the simulator adds segments by command.
+- A join on an indexed column uses the index only if its other input seeks. A scan inside a CTE that is read twice never does.
 - Entries are outside the memory budgets: up to about three times the bytes of a chunk in a load, and 256 KiB for each index that a query reads.
 - One late load makes the job read its whole partition again. It could read only the rows of the missed versions, if the coordinators still have them.
-- A build reads one tablet at a time. It has not been tested across a failover.
+- A build reads one tablet at a time.
 - A partition that is never dropped keeps its segments, with the obsolete entries of all others.
 - A segment is placed without regard to its table's nodes, so a load of a small table may write to more nodes.

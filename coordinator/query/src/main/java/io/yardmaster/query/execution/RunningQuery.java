@@ -83,7 +83,7 @@ final class RunningQuery implements QueryResult {
             options.resultCacheEnabled() && !cost.isHeavy() ? services.resultCache() : null,
             image,
             services.pruner());
-    this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), this::tryReadInput);
+
     this.indexes =
         new IndexPlanner(
             image,
@@ -91,6 +91,7 @@ final class RunningQuery implements QueryResult {
             services.lookUpHistory(),
             options.resultCacheEnabled() && services.resultCache() != null,
             this::tryReadEntries);
+    this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), indexes, this::tryReadInput);
     this.lookUpInputs = new LookUpInputs(services.distributionLimits().maxBroadcastBytes());
   }
 

@@ -15,7 +15,9 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.dispatch.TabletReader;
+import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PlanShape;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.pruning.ScanPruner;
@@ -119,6 +121,15 @@ public final class IndexPlanner {
     return switch (plan) {
       case LogicalPlan.Shared _, LogicalPlan.Values _ -> plan;
       case LogicalPlan.Scan scan -> rewriteScan(scan, mayBeCached);
+      case LogicalPlan.Join join ->
+          join.withInputs(
+              List.of(
+                  canJoinSeeks(join, /* isLeft= */ true)
+                      ? rewritePlan(join.left(), mayBeCached)
+                      : join.left(),
+                  canJoinSeeks(join, /* isLeft= */ false)
+                      ? rewritePlan(join.right(), mayBeCached)
+                      : join.right()));
       default -> {
         boolean mayInputsBeCached =
             mayBeCached || (hasResultCache && plan instanceof LogicalPlan.Aggregate);
@@ -127,6 +138,16 @@ public final class IndexPlanner {
                 Lists.transform(plan.getInputs(), input -> rewritePlan(input, mayInputsBeCached))));
       }
     };
+  }
+
+  /** The seeks' rows are on the coordinator, which must not draw a large other input there. */
+  private static boolean canJoinSeeks(LogicalPlan.Join join, boolean isLeft) {
+    LookUp lookUp = new LookUp(join, isLeft);
+    return lookUp.isValid()
+        || lookUp.getLargeInput().estimatedRowCount() <= Fragmenter.MAX_BROADCAST_ROW_COUNT
+        || (!isLeft
+            && join.kind() != PlanNode.Join.Kind.RIGHT
+            && join.kind() != PlanNode.Join.Kind.FULL);
   }
 
   private LogicalPlan rewriteScan(LogicalPlan.Scan scan, boolean mayBeCached) {

@@ -64,7 +64,7 @@ record IndexSeek(
         Suppliers.memoize(() -> ScanPlanner.selectPartitions(scan, image, pruner));
     List<IndexSeek> seeks = new ArrayList<>(1);
     for (Companion index : table.companions()) {
-      SortedSet<Long> hashes = findHashes(scan, predicate, index);
+      SortedSet<Long> hashes = findHashes(scan, index);
       if (hashes != null
           && partitions.get().stream()
               .anyMatch(read -> Companions.isComplete(index, read.partition().id()))) {
@@ -73,6 +73,13 @@ record IndexSeek(
     }
     seeks.sort(Comparator.comparingInt(seek -> seek.hashes.size()));
     return seeks;
+  }
+
+  /** Counts the indexed columns for which the predicate of {@code scan} lists values. */
+  static long countRestrictedIndexes(LogicalPlan.Scan scan, MetadataImage image) {
+    return image.catalog().getTable(scan.tableId()).companions().stream()
+        .filter(index -> !listValues(scan, findColumn(scan, index)).isEmpty())
+        .count();
   }
 
   /** Returns the ascending ids of the partitions for which the index is complete. */
@@ -133,15 +140,10 @@ record IndexSeek(
         .formatted(table.name(), table.getColumn(index.getIndexedColumnId()).getName());
   }
 
-  /** Returns null unless the index can find every value that {@code predicate} allows. */
-  private static @Nullable SortedSet<Long> findHashes(
-      LogicalPlan.Scan scan, Expr predicate, Companion index) {
-    int columnIndex =
-        ScanPruner.findColumns(List.of(index.getIndexedColumnId()), scan.columns()).getFirst();
-    List<Object> values =
-        columnIndex < 0
-            ? List.of()
-            : KeySeeks.findAllowedValues(predicate.getConjuncts(), columnIndex).orElse(List.of());
+  /** Returns null unless the index can find every value that {@code scan} allows. */
+  private static @Nullable SortedSet<Long> findHashes(LogicalPlan.Scan scan, Companion index) {
+    int columnIndex = findColumn(scan, index);
+    List<Object> values = listValues(scan, columnIndex);
     if (values.isEmpty() || values.size() > MAX_VALUE_COUNT) {
       return null;
     }
@@ -157,5 +159,17 @@ record IndexSeek(
       hashes.add(hash.getAsLong());
     }
     return hashes;
+  }
+
+  private static int findColumn(LogicalPlan.Scan scan, Companion index) {
+    return ScanPruner.findColumns(List.of(index.getIndexedColumnId()), scan.columns()).getFirst();
+  }
+
+  /** Returns no values if the predicate allows any. */
+  private static List<Object> listValues(LogicalPlan.Scan scan, int columnIndex) {
+    Expr predicate = scan.predicate();
+    return columnIndex < 0 || predicate == null
+        ? List.of()
+        : KeySeeks.findAllowedValues(predicate.getConjuncts(), columnIndex).orElse(List.of());
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.query.lookup;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -42,6 +43,7 @@ public final class LookUpPlanner {
 
   private final LookUpSelector selector;
   private final LookUpHistory history;
+  private final IndexPlanner indexes;
   private final InputRunner runner;
 
   /** The inputs that the coordinator must hold, each with the shape of its look-up. */
@@ -53,7 +55,9 @@ public final class LookUpPlanner {
   private final List<Long> appliedShapes = new ArrayList<>();
   private int runCount;
 
-  public LookUpPlanner(MetadataImage image, LookUpHistory history, InputRunner runner) {
+  public LookUpPlanner(
+      MetadataImage image, LookUpHistory history, IndexPlanner indexes, InputRunner runner) {
+    this.indexes = indexes;
     this.selector = new LookUpSelector(image);
     this.history = history;
     this.runner = runner;
@@ -236,11 +240,15 @@ public final class LookUpPlanner {
     if (!lookUp.canBroadcast() && isExpectedLarge(restricted)) {
       return null;
     }
-    LogicalPlan large = rewritePlan(restricted);
+    LogicalPlan narrowed =
+        selector.reachesIndex(lookUp, restricted) ? indexes.rewritePlan(restricted) : restricted;
+    LogicalPlan large = rewritePlan(narrowed);
     LogicalPlan small = rows.toPlan();
     LogicalPlan join = lookUp.createJoin(small, large);
     shapesByLocalInput.put(lookUp.canBroadcast() ? small : large, shape);
-    if (!lookUp.canBroadcast() || large instanceof LogicalPlan.Values) {
+    if (!lookUp.canBroadcast()
+        || large instanceof LogicalPlan.Values
+        || !Equivalence.identity().equivalent(narrowed, restricted)) {
       localPlans.add(join instanceof Project project ? project.input() : join);
     }
     return join;

@@ -39,6 +39,9 @@ final class LookUpSelector {
       return lookUp.canBroadcast()
           || restricted.estimatedRowCount() <= Fragmenter.MAX_BROADCAST_ROW_COUNT;
     }
+    if (reachesIndex(lookUp, restricted)) {
+      return true;
+    }
     // The plain plan is a broadcast, and the result cache may maintain its left input.
     boolean isCertainlySmall = isSelective(small);
     if (lookUp.isLeftSmall()
@@ -48,6 +51,21 @@ final class LookUpSelector {
     }
     return countRowsOfFullScans(large) - countRowsOfFullScans(restricted)
         > (isCertainlySmall ? 0 : Fragmenter.MAX_DIMENSION_ROW_COUNT);
+  }
+
+  /**
+   * Returns whether the keys in {@code restricted} are on an indexed column, and come from seeks.
+   * Those of a filtered dimension belong to a panel, which the result cache serves better.
+   */
+  boolean reachesIndex(LookUp lookUp, LogicalPlan restricted) {
+    return countRestrictedIndexes(restricted) > countRestrictedIndexes(lookUp.getLargeInput())
+        && isSelective(lookUp.getSmallInput());
+  }
+
+  private long countRestrictedIndexes(LogicalPlan plan) {
+    return Streams.stream(listScans(plan))
+        .mapToLong(scan -> IndexSeek.countRestrictedIndexes(scan, image))
+        .sum();
   }
 
   /** Returns whether {@code plan} filters a whole table, which a cached view would spare it. */

@@ -54,6 +54,26 @@ class IndexTest {
   }
 
   @Test
+  void joinSeeksThroughTheIndexWithTheValuesOfALookUp() {
+    database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
+    database.executeSql("CREATE TABLE $db.orders (%s) %s".formatted(COLUMNS, LAYOUT));
+    database.loadRows("t", createLines(0, 5_000));
+    database.loadRows("orders", "1,c7\n1,c9\n1,absent\n1,\\N\n2,c8");
+
+    for (String query :
+        List.of(
+            "SELECT t.id FROM $db.orders o JOIN $db.t t ON t.code = o.code WHERE o.id = 1",
+            "SELECT id FROM $db.t WHERE code IN (SELECT code FROM $db.orders WHERE id = 1)")) {
+      assertThat(database.executeSql(query)).containsExactlyInAnyOrder("[7]", "[9]");
+      assertThat(database.executeSql("EXPLAIN ANALYZE " + query).toString()).contains("1 by key");
+    }
+    assertThat(
+            database.executeSql(
+                "SELECT t.id FROM $db.orders o LEFT JOIN $db.t t ON t.code = o.code WHERE o.id = 1"))
+        .containsExactlyInAnyOrder("[7]", "[9]", "[NULL]", "[NULL]");
+  }
+
+  @Test
   void buildsTheIndexOfStoredRowsAndScansForAFrequentValue() {
     database.executeSql("CREATE TABLE $db.t (%s) %s".formatted(COLUMNS, LAYOUT));
     database.loadRows("t", createLines(0, LoadDatabase.STREAMED_ROW_COUNT));
