@@ -66,6 +66,8 @@ stream's tablets about 1,000 rows in each chunk instead of 50. Its gain end to e
 
 ## Next
 
+[The profile at full scale](full-scale-writes.md) has the measurements that followed.
+
 - Measure G20, G21, G13 and G16, and one owner against three, on an idle machine.
 - A forward is encoded as one batch and decoded again. At feature level 4 it could carry the rows by bucket.
 - A group's rows could be written while it waits for its version, at the price of more runs.

@@ -49,4 +49,4 @@ together. One run each, on a shared machine. Successful loads:
 - A forwarded load is decoded before the owner reserves for it; only the sender's reservation bounds that.
 - The refusal after `max_load_queue_delay` in a partition's queue still follows the parsing, because only
   the rows tell the partitions. Memory was expected to run out first, but with heaps of 8 GiB it did not: 3,193 of
-  4,672 refusals in one overloaded run were of this kind. A coordinator could remember them for each table, and hold new loads unparsed.
+  4,672 refusals in one overloaded run were of this kind. Since then, [only the first such refusal in a second](full-scale-writes.md#changes) follows the parsing.

@@ -2,6 +2,7 @@
 
 **Problem.** After the write path, the parser and the cache's policies were rebuilt, [production traffic](production-traffic.md) on an idle 32-core machine
 made all 100 MB/s visible, but with a load p99 of 14 to 19 s. The coordinators spent 60 µs on a row, as before the new parser. **G20 is not met.**
+[A later profile at full scale](full-scale-writes.md) corrects the disk's rate, and tries the options at the end of this entry.
 
 Unless stated, runs are `benchmark production --scale 0.5` on 16 cores: 50 MB/s, 300 queries a second, 6 nodes, 25 s of warm-up and 30 s measured.
 Builds and tests ran on the machine's other 16 cores and on the same disk. Each row is one run, so a p99 that differs by under a third decides nothing.

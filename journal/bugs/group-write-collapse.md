@@ -16,4 +16,4 @@
 - **Fix.** `GroupWindow` starts at one full group. A group that takes over 4 s narrows it in proportion, down to 1 MiB, and waiting groups are formed again. A faster one widens it.
 - **Test.** `LargeGroupTest.overloadedNodesSpendMostOfTheirTimeOnLoadsThatSucceed`. Of the 300 loads that its nodes can write, 49 succeeded with one table and 92 with six. It requires over 225.
 - **Remains.** The window learns only when a group ends, so the first 30 s of a sudden overload can still be lost. It cannot tell a slow write from a slow commit:
-  while every commit takes over 4 s, groups stay at 1 MiB. Streams and staged two-phase loads have no such window.
+  while every commit takes over its target, groups stay at 1 MiB. That happened at full scale, so [the target is now 10 s](../full-scale-writes.md#changes). Streams and staged two-phase loads have no such window.
