@@ -41,12 +41,13 @@ Each row is one run on 12 cores of a machine whose other cores and disk were bus
 | 100 writers of 1 MB, 8 nodes | Staged | None of 600 finished | | | 70 | 5.8, 1.0 |
 | | Logged | 868 / 1,348, no refusal | 187 / 262 | 657 / 1,117 | 152 | 2.0, 1.7 |
 | 200 writers, 15 nodes; the host took a third of the cores | Logged | 17,986 / 23,439, no refusal; 26 of 40 MB/s | 3,246 / 15,008 | 5,538 / 14,492 | 268 | 4.1, 5.0 |
+| The same, later; other work kept the cores 96% busy | Logged | 6,560 / 13,663, no refusal | 2,228 / 4,784 | 2,800 / 8,872 | 348 | 3.2, 3.8 |
 | Mixed, `--scale 0.35`; the host took a fifth of the cores | Staged | 295 / 2,064 | 415 / 1,748 | 216 / 824 | 227 | 6.0, 2.5 |
 | Mixed, `--scale 0.35` | Logged | 212 / 2,849 | 176 / 678 | 349 / 2,486 | 171 | 5.3, 2.3 |
 
 - 100 writers share about three versions for each checkpoint. Their rowset counts stayed at 42 or less, against 348 and rising.
 - Mixed traffic writes a quarter less to disk. **Its p99 did not fall in this pair:** the burst moved from the first phase to the second. Both runs were short of CPU time, with over 2 cores in the JIT compilers.
-- The run with 200 writers had 11% idle time, so it shows only that overload refuses nothing. **G21's 200 writers have not run on 32 cores.**
+- The runs with 200 writers had 11% and 4% idle time, so they show only that overload refuses nothing. The later one published 1,619 rowsets a second, more than its nodes merge, and reached 226 on a replica; why its groups were that small was not examined. **G21's 200 writers have not run on 32 cores.**
 - The benchmark's rows compress 2.3 to 2.6 times at level 1. With Base64 the log takes 0.55 bytes for each byte of rows, against 1.33.
 
 On 6 coordinators and 336 nodes at 100 MB/s, the load p99 fell from 2 to 3.9 s to 1.4 s, together with changes to placement and the write path. A pre-commit took 120 to 150 ms on average, and a second phase 270 to 400.
