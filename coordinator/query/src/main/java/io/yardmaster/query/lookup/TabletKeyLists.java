@@ -54,6 +54,9 @@ public final class TabletKeyLists {
   /** Bounds the probes of the filters. */
   private static final long MAX_PROBE_COUNT = 1_000_000;
 
+  /** Each scan of a plan repeats the columns and the other conjuncts, which may be long lists. */
+  private static final int MAX_ADDED_PLAN_BYTES = 512 << 10;
+
   private final FragmentTemplate template;
   private final PhysicalPlan.TableScan scan;
   private final List<Expr> conjuncts;
@@ -115,6 +118,7 @@ public final class TabletKeyLists {
                 || (long) keys.getRowCount() * partitions.size() > MAX_PROBE_COUNT
             ? null
             : filters.new Probe(scan.table(), keys);
+    var _ = template.getEncodedNodes(); // Fragments may start on I/O threads.
     Map<Integer, int[][]> keysByBucketCount = new HashMap<>();
     Map<Long, Int2ObjectMap<IntList>> listsByPartitionId = new HashMap<>();
     List<PartitionScan> selected = new ArrayList<>();
@@ -156,7 +160,10 @@ public final class TabletKeyLists {
         (tablets, _) -> createPlan(tablets, listsByPartitionId));
   }
 
-  /** Replaces the template's first node, its scan, with a union of one scan for each list. */
+  /**
+   * Replaces the template's first node, its scan, with a union of one scan for each list, unless
+   * that adds more than {@link #MAX_ADDED_PLAN_BYTES}.
+   */
   private Plan createPlan(NodeScan node, Map<Long, Int2ObjectMap<IntList>> listsByPartitionId) {
     Map<IntList, List<TabletScan>> tabletsByList = new LinkedHashMap<>();
     for (TabletScan tablet : node.tablets()) {
@@ -167,15 +174,22 @@ public final class TabletKeyLists {
     Plan.Builder plan = Plan.newBuilder();
     PlanNode.Builder union =
         PlanNode.newBuilder().setUnionAll(PlanNode.UnionAll.getDefaultInstance());
-    tabletsByList.forEach(
-        (indexes, tablets) -> {
-          for (List<Integer> part : Lists.partition(indexes, getPartSize(indexes, tablets))) {
-            union.addInputs(plan.getNodesCount());
-            plan.addNodesBuilder()
-                .setScan(encodeScan(part).setReplicasIndex(plan.getScanReplicasCount()));
-            plan.addScanReplicas(new NodeScan(node.nodeId(), tablets).toScanReplicas());
-          }
-        });
+    long addedBytes = -template.getEncodedNodes().getFirst().getSerializedSize();
+    for (Map.Entry<IntList, List<TabletScan>> entry : tabletsByList.entrySet()) {
+      IntList indexes = entry.getKey();
+      List<TabletScan> tablets = entry.getValue();
+      for (List<Integer> part : Lists.partition(indexes, getPartSize(indexes, tablets))) {
+        PlanNode.Scan partScan =
+            encodeScan(part).setReplicasIndex(plan.getScanReplicasCount()).build();
+        addedBytes += partScan.getSerializedSize();
+        if (addedBytes > MAX_ADDED_PLAN_BYTES) {
+          return template.createPlan(node, List.of());
+        }
+        union.addInputs(plan.getNodesCount());
+        plan.addNodesBuilder().setScan(partScan);
+        plan.addScanReplicas(new NodeScan(node.nodeId(), tablets).toScanReplicas());
+      }
+    }
     int offset = plan.getNodesCount();
     plan.addNodes(union);
     for (PlanNode operator : Iterables.skip(template.getEncodedNodes(), 1)) {
