@@ -26,4 +26,4 @@ tablet would add nothing. Keys are never removed. A filter is therefore a supers
 In `KeyPrunerTest`, a look-up reads 1 of 8 partitions with overlapping ranges, and a list of 48 keys reads 8 tablets instead of 48. It compares 600 look-ups under loads, gaps and old images with a full evaluation, and fails if either end of a
 filter's versions is ignored. The filters' gain in latency was not measured alone; [the runs of the selective scenario](look-up-joins.md#results) include them.
 
-Each coordinator scans for its own filters, and none is copied from a peer. The background check of cache entries does not cover them.
+Each coordinator scans for its own filters, and none is copied from a peer. The background check of cache entries also draws the filters that have applied a delta, and probes them with all keys of a fresh scan.

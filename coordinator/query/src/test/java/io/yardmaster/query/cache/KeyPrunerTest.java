@@ -14,6 +14,7 @@ import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class KeyPrunerTest {
   private static final int PARTITION_COUNT = 8;
+  private static final String VERIFICATIONS = "yardmaster.query.result_cache.verifications";
 
   private final TestWarehouse warehouse = new TestWarehouse();
   private final Table table = warehouse.createDailyTable("events");
@@ -71,14 +73,63 @@ class KeyPrunerTest {
             "keyed", List.of(), TestWarehouse.createRanges(List.of()), List.of(DAY), 2);
     warehouse.loadRandomRows(keyed, 50, new Random(1));
     warehouse.setRowCountStatistics(10_000_000);
-    List<Expr> arguments = new ArrayList<>(List.of(Plans.createColumn(DAY)));
-    LongStream.range(0, 6000).forEach(day -> arguments.add(Plans.createConstant(day % 3000)));
     LogicalPlan plan =
-        Plans.scanTable(keyed, Plans.createCall("in", arguments.toArray(Expr[]::new)));
+        Plans.scanTable(
+            keyed, createMembership(DAY, LongStream.range(0, 6000).map(day -> day % 3000)));
 
     assertThat(fixture.runQuery(plan))
         .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
     assertThat(fixture.nodes.takeScannedTabletCount()).as("two parts for each bucket").isEqualTo(4);
+  }
+
+  @Test
+  void doesNotRepeatALongPredicateForEachTablet() {
+    Table keyed =
+        warehouse.createTable(
+            "keyed", List.of(), TestWarehouse.createRanges(List.of()), List.of(DAY), 256);
+    warehouse.loadRandomRows(keyed, 50, new Random(1));
+    LogicalPlan plan =
+        Plans.scanTable(
+            keyed,
+            Plans.createCall(
+                "and",
+                createMembership(DAY, LongStream.range(0, 2000)),
+                createMembership(ID, LongStream.range(0, 10_000))));
+
+    assertThat(fixture.runQuery(plan))
+        .isNotEmpty()
+        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .isNotEmpty()
+        .extracting(request -> request.getSerializedSize())
+        .allMatch(byteCount -> byteCount < 1 << 20);
+  }
+
+  @Test
+  void verifiesFiltersInTheBackground() {
+    buildFilters();
+    warehouse.loadRow(table, 5L, 43L, 1L, 1L);
+    var _ = countPrunedPartitions(warehouse.getImage(), 43);
+
+    fixture.advanceClock(Duration.ofSeconds(10));
+
+    assertThat(fixture.getCount(VERIFICATIONS, "result", "equal")).isPositive();
+    assertThat(fixture.alerts).isEmpty();
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isEqualTo(PARTITION_COUNT - 2);
+  }
+
+  @Test
+  void dropsAllFiltersIfOneLacksAKey() {
+    buildFilters();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.LOSE_ROWS);
+    warehouse.loadRow(table, 5L, 43L, 1L, 1L);
+    var _ = countPrunedPartitions(warehouse.getImage(), 44);
+
+    fixture.advanceClock(Duration.ofSeconds(10));
+
+    assertThat(fixture.getCount(VERIFICATIONS, "result", "different")).isEqualTo(1);
+    assertThat(fixture.alerts).hasSize(1);
+    assertThat(countPrunedPartitions(warehouse.getImage(), 43)).isZero();
   }
 
   @Test
@@ -145,14 +196,15 @@ class KeyPrunerTest {
     assertThat(fixture.deltas.getSubscriptionCount()).isEqualTo(PARTITION_COUNT);
   }
 
+  private static Expr createMembership(int column, LongStream values) {
+    List<Expr> arguments = new ArrayList<>(List.of(Plans.createColumn(column)));
+    values.forEach(value -> arguments.add(Plans.createConstant(value)));
+    return Plans.createCall("in", arguments.toArray(Expr[]::new));
+  }
+
   /** Also checks the rows of the look-up. */
   private int countPrunedPartitions(MetadataImage image, long... ids) {
-    List<Expr> arguments = new ArrayList<>(List.of(Plans.createColumn(ID)));
-    for (long id : ids) {
-      arguments.add(Plans.createConstant(id));
-    }
-    LogicalPlan plan =
-        Plans.scanTable(table, Plans.createCall("in", arguments.toArray(Expr[]::new)));
+    LogicalPlan plan = Plans.scanTable(table, createMembership(ID, LongStream.of(ids)));
     QueryResult result = fixture.executor.execute(plan, image, ExecutorFixture.OPTIONS);
     assertThat(fixture.awaitRows(fixture.startReader(result)))
         .isEqualTo(warehouse.computeExpectedRows(plan, image));

@@ -19,7 +19,6 @@ import io.yardmaster.resultcache.store.CacheEnvironment;
 import io.yardmaster.resultcache.store.PartitionTablets;
 import io.yardmaster.resultcache.store.ViewScanner;
 import io.yardmaster.resultcache.view.BuildPlan;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,8 +146,35 @@ public final class KeyFilters {
     }
   }
 
+  /** Returns the partitions whose filters have applied a delta. */
+  public List<Long> listAdvancedPartitionIds() {
+    return entriesByPartitionId.asMap().keySet().stream()
+        .filter(partitionId -> findAdvancedFilter(partitionId) != null)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Scans {@code partition} at its visible version in {@code image}, and returns whether its filter
+   * has all keys. Returns null if no filter covers that version.
+   */
+  public @Nullable CompletableFuture<Boolean> tryVerifyFilter(
+      MetadataImage image, Partition partition) {
+    PartitionKeyFilter filter = findAdvancedFilter(partition.id());
+    return filter != null && filter.tryAdvanceTo(partition.visibleVersion())
+        ? scanKeys(image, partition, filter.getColumns(), filter::mightContainAll)
+        : null;
+  }
+
   public void removeAllFilters() {
     entriesByPartitionId.invalidateAll();
+  }
+
+  /** Does not count as a use of the filter. */
+  private @Nullable PartitionKeyFilter findAdvancedFilter(long partitionId) {
+    Entry entry = entriesByPartitionId.policy().getIfPresentQuietly(partitionId);
+    PartitionKeyFilter filter = entry == null ? null : entry.filter;
+    return filter != null && filter.hasAdvanced() ? filter : null;
   }
 
   /** A filter that queued would hold its memory and its subscription, so a later miss retries. */
@@ -199,11 +226,9 @@ public final class KeyFilters {
       filter.close();
       return CompletableFuture.allOf();
     }
-    ViewScanner.Scan scan = startScan(image, partition, columns);
-    return addRemainingKeys(scan, filter)
+    return scanKeys(image, partition, columns, filter::tryAddScannedKeys)
         .whenComplete(
             (isComplete, failure) -> {
-              scan.close();
               if (failure == null && isComplete) {
                 filter.finishScan();
               } else {
@@ -213,21 +238,23 @@ public final class KeyFilters {
             });
   }
 
-  private ViewScanner.Scan startScan(
-      MetadataImage image, Partition partition, List<Column> columns) {
+  /** The result is false if {@code consumer} has ended the scan by returning false. */
+  private CompletableFuture<Boolean> scanKeys(
+      MetadataImage image, Partition partition, List<Column> columns, Predicate<Batch> consumer) {
     PlanNode node =
         PlanNode.newBuilder().setScan(PlanNode.Scan.newBuilder().addAllColumns(columns)).build();
-    IntList buckets = IntList.of(Batch.createRowRange(0, partition.layout().getBucketCount()));
-    return scannerFactory
-        .apply(image)
-        .startScan(
-            new BuildPlan(List.of(node), List.copyOf(Lists.transform(columns, Column::getType))),
-            List.of(new PartitionTablets(partition, buckets)));
+    ViewScanner.Scan scan =
+        scannerFactory
+            .apply(image)
+            .startScan(
+                new BuildPlan(
+                    List.of(node), List.copyOf(Lists.transform(columns, Column::getType))),
+                List.of(PartitionTablets.ofAllBuckets(partition)));
+    return readRemainingKeys(scan, consumer).whenComplete((_, _) -> scan.close());
   }
 
-  /** The result is false if the filter has not taken all keys. */
-  private CompletableFuture<Boolean> addRemainingKeys(
-      ViewScanner.Scan scan, PartitionKeyFilter filter) {
+  private CompletableFuture<Boolean> readRemainingKeys(
+      ViewScanner.Scan scan, Predicate<Batch> consumer) {
     return scan.fetchRows()
         .thenComposeAsync(
             fetched -> {
@@ -235,11 +262,11 @@ public final class KeyFilters {
                 return CompletableFuture.completedFuture(true);
               }
               for (Iterator<ViewScanner.PartitionRows> parts = fetched.get(); parts.hasNext(); ) {
-                if (!filter.tryAddScannedKeys(parts.next().rows())) {
+                if (!consumer.test(parts.next().rows())) {
                   return CompletableFuture.completedFuture(false);
                 }
               }
-              return addRemainingKeys(scan, filter);
+              return readRemainingKeys(scan, consumer);
             },
             environment.buildExecutor());
   }

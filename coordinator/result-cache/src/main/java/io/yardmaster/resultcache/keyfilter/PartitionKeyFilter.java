@@ -4,6 +4,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,19 @@ final class PartitionKeyFilter {
 
   boolean mightContain(int hash) {
     return keys.mightContain(hash);
+  }
+
+  boolean mightContainAll(Batch batch) {
+    return Arrays.stream(KeyHashSet.hashKeys(batch)).allMatch(keys::mightContain);
+  }
+
+  /** Returns whether the filter is in use, and has applied a delta. */
+  boolean hasAdvanced() {
+    return lastVersion > firstVersion && !isClosed();
+  }
+
+  List<Column> getColumns() {
+    return columns;
   }
 
   void recordSaving(long cost) {

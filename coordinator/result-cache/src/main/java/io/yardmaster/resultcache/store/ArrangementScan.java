@@ -11,7 +11,6 @@ import io.yardmaster.resultcache.keyed.Arrangement;
 import io.yardmaster.resultcache.keyed.HashRun;
 import io.yardmaster.resultcache.keyed.KeyedColumns;
 import io.yardmaster.resultcache.view.BuildPlan;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -53,7 +52,7 @@ final class ArrangementScan {
       LongConsumer spentNanos) {
     this.services = services;
     this.layout = layout;
-    this.tablets = new PartitionTablets(partition, IntList.of()).withAllBuckets();
+    this.tablets = PartitionTablets.ofAllBuckets(partition);
     this.scanner = scanner;
     this.spentNanos = spentNanos;
     PlanNode scan =

@@ -7,17 +7,22 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import io.yardmaster.resultcache.view.ViewState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares random maintained entries with a fresh scan, one at a time and at a limited rate. A
- * difference means a defect that may affect any entry, so it drops them all. The scan reads all
- * buckets, so that it does not repeat a defect in the pruning.
+ * Compares random maintained entries and key filters with a fresh scan, one at a time and at a
+ * limited rate. A difference means a defect that may affect all that follows the deltas, so it
+ * drops the whole cache. The scan reads all buckets, so that it does not repeat a defect in the
+ * pruning.
  */
 final class EntryVerifier {
   private static final Logger logger = LoggerFactory.getLogger(EntryVerifier.class);
@@ -28,7 +33,9 @@ final class EntryVerifier {
   private final CacheEnvironment environment;
   private final CacheMetrics metrics;
   private final EntryStore store;
+  private final KeyFilters keyFilters;
   private final BuildScheduler scheduler;
+  private final Runnable cacheRemover;
   private final EventLoop clock;
   private final int rowsPerSecond;
 
@@ -36,38 +43,66 @@ final class EntryVerifier {
       CacheEnvironment environment,
       CacheMetrics metrics,
       EntryStore store,
-      BuildScheduler scheduler) {
+      KeyFilters keyFilters,
+      BuildScheduler scheduler,
+      Runnable cacheRemover) {
     this.environment = environment;
     this.metrics = metrics;
     this.store = store;
+    this.keyFilters = keyFilters;
     this.scheduler = scheduler;
+    this.cacheRemover = cacheRemover;
     this.clock = environment.admission().getClock();
     this.rowsPerSecond = environment.settings().get(ResultCache.VERIFIED_ROWS_PER_SECOND);
   }
 
   void start() {
     if (rowsPerSecond > 0) {
-      scheduleTask(MIN_INTERVAL, this::selectEntry);
+      scheduleTask(MIN_INTERVAL, this::selectCandidate);
+    }
+  }
+
+  private void selectCandidate() {
+    List<CacheEntry> entries =
+        store.listStoredEntries().stream().filter(CacheEntry::hasAdvanced).toList();
+    List<Long> filteredPartitionIds = keyFilters.listAdvancedPartitionIds();
+    if (entries.isEmpty() && filteredPartitionIds.isEmpty()) {
+      start();
+      return;
+    }
+    MetadataImage image = environment.newestImage().get();
+    int index = environment.random().nextInt(entries.size() + filteredPartitionIds.size());
+    if (index < entries.size()) {
+      CacheEntry entry = entries.get(index);
+      PartitionTablets tablets = entry.findTablets(image);
+      scheduleCheck(tablets == null ? null : tablets.partition(), () -> verifyEntry(entry));
+    } else {
+      long partitionId = filteredPartitionIds.get(index - entries.size());
+      scheduleCheck(image.partitions().get(partitionId), () -> verifyFilter(partitionId));
     }
   }
 
   /** The delay precedes the scan, so that a coordinator that has just started adds no load. */
-  private void selectEntry() {
-    List<CacheEntry> entries =
-        store.listStoredEntries().stream().filter(CacheEntry::hasAdvanced).toList();
-    if (entries.isEmpty()) {
-      start();
-      return;
-    }
-    CacheEntry entry = entries.get(environment.random().nextInt(entries.size()));
-    PartitionTablets tablets = entry.findTablets(environment.newestImage().get());
-    long scanCost = tablets == null ? 0 : tablets.withAllBuckets().estimateScanCost();
+  private void scheduleCheck(@Nullable Partition partition, Supplier<CompletableFuture<?>> check) {
+    long scanCost =
+        partition == null ? 0 : PartitionTablets.ofAllBuckets(partition).estimateScanCost();
     scheduleTask(
         Duration.ofSeconds(scanCost / rowsPerSecond),
         () -> {
-          var _ =
-              completedFuture(entry).thenCompose(this::verifyEntry).whenComplete((_, _) -> start());
+          var _ = completedFuture(check).thenCompose(Supplier::get).whenComplete((_, _) -> start());
         });
+  }
+
+  private CompletableFuture<?> verifyFilter(long partitionId) {
+    MetadataImage image = environment.newestImage().get();
+    Partition partition = image.partitions().get(partitionId);
+    if (partition == null || scheduler.hasBacklog()) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Boolean> hasAllKeys = keyFilters.tryVerifyFilter(image, partition);
+    return hasAllKeys == null
+        ? completedFuture(false)
+        : hasAllKeys.thenAccept(isConsistent -> recordResult(isConsistent, partition));
   }
 
   private CompletableFuture<?> verifyEntry(CacheEntry entry) {
@@ -82,7 +117,10 @@ final class EntryVerifier {
             state ->
                 state.isEmpty()
                     ? completedFuture(false)
-                    : compareWithScan(state.get().getViewState(), tablets.withAllBuckets(), image));
+                    : compareWithScan(
+                        state.get().getViewState(),
+                        PartitionTablets.ofAllBuckets(tablets.partition()),
+                        image));
   }
 
   private CompletableFuture<Boolean> compareWithScan(
@@ -112,23 +150,22 @@ final class EntryVerifier {
       return;
     }
     try {
-      if (state.isConsistentWith(scanned)) {
-        metrics.matchingVerifications.increment();
-      } else {
-        reportDifference(tablets);
-      }
+      recordResult(state.isConsistentWith(scanned), tablets.partition());
     } finally {
       memory.release();
     }
   }
 
-  private void reportDifference(PartitionTablets tablets) {
+  private void recordResult(boolean isConsistent, Partition partition) {
+    if (isConsistent) {
+      metrics.matchingVerifications.increment();
+      return;
+    }
     String message =
         "A cached result differed from a scan of tableId=%d, partitionId=%d at version=%d, so the result cache was dropped"
-            .formatted(
-                tablets.partition().tableId(), tablets.partition().id(), tablets.getVersion());
+            .formatted(partition.tableId(), partition.id(), partition.visibleVersion());
     scheduler.disableCopies();
-    store.removeAllEntries();
+    cacheRemover.run();
     logger.error(message);
     metrics.differingVerifications.increment();
     environment.alertSink().accept(message);

@@ -30,7 +30,7 @@ public record PartitionTablets(Partition partition, IntList buckets, ScanRate ra
     return new PartitionTablets(otherVersion, buckets, rate);
   }
 
-  PartitionTablets withAllBuckets() {
+  public static PartitionTablets ofAllBuckets(Partition partition) {
     return new PartitionTablets(
         partition, IntList.of(Batch.createRowRange(0, partition.layout().getBucketCount())));
   }

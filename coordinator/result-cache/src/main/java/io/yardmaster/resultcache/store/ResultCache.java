@@ -122,7 +122,9 @@ public final class ResultCache {
   @CanIgnoreReturnValue
   private ResultCache startTimers() {
     scheduleSweep();
-    new EntryVerifier(environment, services.metrics(), store, scheduler).start();
+    new EntryVerifier(
+            environment, services.metrics(), store, keyFilters, scheduler, this::removeAllEntries)
+        .start();
     return this;
   }
 
