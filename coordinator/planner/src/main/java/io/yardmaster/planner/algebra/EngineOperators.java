@@ -89,7 +89,8 @@ public final class EngineOperators {
     };
   }
 
-  private static boolean canFail(Expr.Call call) {
+  /** Returns whether the function of {@code call} itself fails for some values of its operands. */
+  public static boolean canFail(Expr.Call call) {
     DataType type = call.type();
     return switch (call.function()) {
       case "add", "subtract", "multiply", "divide", "int_divide", "negate", "abs", "round" ->

@@ -87,6 +87,7 @@ final class PercentileAccumulator implements Accumulator {
       lower = index <= lowerIndex ? values.getDouble() : lower;
       upper = index <= upperIndex ? values.getDouble() : upper;
     }
-    return interpolateValue(position, lower, upper);
+    // Counted values do not tell -0 from 0, so the addition makes every zero positive.
+    return interpolateValue(position, lower, upper) + 0.0;
   }
 }

@@ -73,7 +73,8 @@ public record DimensionJoin(
       columns.add(sides.moveToInput(group));
     }
     // A key cannot tell -0 from 0, so the sign of a retracted row could remain.
-    if (Iterables.any(dimensionColumns, column -> Types.isFloatingPoint(column.type()))) {
+    if (Iterables.any(
+        Iterables.concat(dimensionColumns, factColumns), DimensionJoin::mayHaveBothZeros)) {
       return null;
     }
     int factGroupCount = factColumns.size();
@@ -126,6 +127,18 @@ public record DimensionJoin(
     return Types.select(
         Types.concat(getAttributeTypes(), factTypes.subList(keyCount, factTypes.size())),
         outputColumns);
+  }
+
+  /** Returns false for the values of a percentile of integers or decimals, and for its fraction. */
+  private static boolean mayHaveBothZeros(Expr value) {
+    if (!Types.isFloatingPoint(value.type()) || value instanceof Expr.Constant) {
+      return false;
+    }
+    DataType sourceType =
+        value instanceof Expr.Call call && call.function().equals("cast")
+            ? call.arguments().getFirst().type()
+            : value.type();
+    return !Types.isInteger(sourceType) && !Types.isDecimal(sourceType);
   }
 
   private static Aggregate aggregateInput(

@@ -6,6 +6,7 @@ import static io.yardmaster.planner.expression.Expressions.shiftColumns;
 
 import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
@@ -42,6 +43,10 @@ final class JoinFilters {
     if (join.kind() != PlanNode.Join.Kind.INNER
         || !((project == null ? join.right() : project.input()) instanceof Scan scan)
         || scan.predicate() == null
+        // Above the join, it would no longer fail for a row without a match.
+        || Expressions.containsNode(
+            scan.predicate(),
+            node -> node instanceof Expr.Call call && EngineOperators.canFail(call))
         // Any other expression could fail for a row that the filter excludes.
         || (project != null
             && !Iterables.all(project.expressions(), JoinFilters::isConvertedColumn))) {

@@ -1,6 +1,7 @@
 package io.yardmaster.query.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.KeyModel;
@@ -49,6 +50,9 @@ class DimensionJoinTest {
       """;
 
   private final ShipmentCatalog uniqueCatalog = new ShipmentCatalog(KeyModel.UNIQUE, true);
+  private final RandomGenerator rowRandom = new SplittableRandom(1);
+  private final RandomShipments shipments = new RandomShipments(rowRandom, true);
+  private final RandomShipments owners = new RandomShipments(rowRandom, true);
 
   static Stream<String> listShapes() {
     return SHAPES.lines();
@@ -69,12 +73,7 @@ class DimensionJoinTest {
 
   @Test
   void joinsOnlyChangedRowsAtARefresh() {
-    RandomGenerator random = new SplittableRandom(1);
-    RandomShipments shipments = new RandomShipments(random, true);
-    RandomShipments owners = new RandomShipments(random, true);
-    shipments.views.setOwners(owners.views);
-    shipments.applyChange(List.of(), shipments.generateRows(40_000));
-    owners.applyChange(List.of(), owners.generateRows(40_000));
+    loadTables(40_000, 40_000);
     String template =
         "SELECT o_status, COUNT(*) FROM shipments LEFT JOIN %s ON grams * 30 + customer = o_id WHERE hub = %d GROUP BY 1";
     checkQuery(uniqueCatalog, shipments, template.formatted(OWNERS, 1), 0);
@@ -90,12 +89,7 @@ class DimensionJoinTest {
 
   @Test
   void addsChangesToTheTotalsOfManyGroups() {
-    RandomGenerator random = new SplittableRandom(1);
-    RandomShipments shipments = new RandomShipments(random, true);
-    RandomShipments owners = new RandomShipments(random, true);
-    shipments.views.setOwners(owners.views);
-    shipments.applyChange(List.of(), shipments.generateRows(40_000));
-    owners.applyChange(List.of(), owners.generateRows(29_500));
+    loadTables(40_000, 29_500);
     LocalDateTime start = shipments.getNow().minusHours(21).truncatedTo(ChronoUnit.HOURS);
     List<Long> workingBytes = new ArrayList<>();
 
@@ -116,14 +110,22 @@ class DimensionJoinTest {
     assertThat(workingBytes.get(3)).isLessThan(workingBytes.get(1) / 2);
   }
 
+  /**
+   * The second scan also reads {@code id}, so its hub has the index of the first one's customer.
+   */
+  @Test
+  void sharesNoTotalsBetweenFiltersOnDifferentColumns() {
+    loadTables(40_000, 29_500);
+    String template =
+        "SELECT o_id, hub, customer, COUNT(*)%s FROM shipments JOIN %s ON grams * 30 + customer = o_id WHERE %s > 0 GROUP BY 1, 2, 3";
+
+    checkQuery(uniqueCatalog, shipments, template.formatted("", OWNERS, "customer"), 0);
+    checkQuery(uniqueCatalog, shipments, template.formatted(", SUM(id * 1e0)", OWNERS, "hub"), 0);
+  }
+
   @Test
   void servesEachFilterValueOfASmallTableFromOneView() {
-    RandomGenerator random = new SplittableRandom(1);
-    RandomShipments shipments = new RandomShipments(random, true);
-    RandomShipments owners = new RandomShipments(random, true);
-    shipments.views.setOwners(owners.views);
-    shipments.applyChange(List.of(), shipments.generateRows(500));
-    owners.applyChange(List.of(), owners.generateRows(500));
+    loadTables(500, 500);
     String template =
         "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id WHERE region = %d GROUP BY 1";
 
@@ -135,12 +137,7 @@ class DimensionJoinTest {
 
   @Test
   void evaluatesNoExpressionForTheExcludedRowsOfASmallTable() {
-    RandomGenerator random = new SplittableRandom(1);
-    RandomShipments shipments = new RandomShipments(random, true);
-    RandomShipments owners = new RandomShipments(random, true);
-    shipments.views.setOwners(owners.views);
-    shipments.applyChange(List.of(), shipments.generateRows(500));
-    owners.applyChange(List.of(), owners.generateRows(500));
+    loadTables(500, 500);
 
     // The product overflows for the regions 8 and 9.
     checkQuery(
@@ -149,6 +146,22 @@ class DimensionJoinTest {
         "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id + region * 1200000000000000000 %% 2 WHERE region = 7 GROUP BY 1"
             .formatted(OWNERS),
         0);
+  }
+
+  @Test
+  void failsAsAScanIfTheFilterOfASmallTableFailsForAnUnmatchedRow() {
+    loadTables(500, 500);
+
+    // The product overflows only for the region 9, whose hub_id is NULL.
+    LogicalPlan plan =
+        uniqueCatalog.planQuery(
+            "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON grams = o_id JOIN hubs ON hub = hub_id WHERE region * 1100000000000000000 > 0 GROUP BY 1"
+                .formatted(OWNERS));
+
+    assertThatThrownBy(() -> shipments.views.computeExpectedRows(plan))
+        .hasMessageContaining("out of range");
+    assertThatThrownBy(() -> shipments.views.runThroughViews(uniqueCatalog.distributePlan(plan), 0))
+        .hasMessageContaining("out of range");
   }
 
   @ParameterizedTest
@@ -160,6 +173,7 @@ class DimensionJoinTest {
         "SELECT o_status, COUNT(*) FROM shipments FULL JOIN %s ON grams = o_id GROUP BY 1",
         "SELECT o_status, MAX(grams) FROM shipments JOIN %s ON grams = o_id GROUP BY 1",
         "SELECT o_hub + hub, COUNT(*) FROM shipments JOIN %s ON grams = o_id GROUP BY 1",
+        "SELECT o_status, celsius, COUNT(*) FROM shipments JOIN %s ON grams = o_id GROUP BY 1, 2",
         "SELECT hub, SUM(o_hub) FROM shipments JOIN %s ON grams = o_id GROUP BY 1",
         "SELECT o_status, COUNT(*) FROM shipments JOIN %s ON id = o_id GROUP BY 1"
       })
@@ -167,6 +181,12 @@ class DimensionJoinTest {
     LogicalPlan plan = uniqueCatalog.planQuery(template.formatted(OWNERS));
 
     assertThat(uniqueCatalog.distributePlan(plan).hasViewJoin()).isFalse();
+  }
+
+  private void loadTables(int shipmentCount, int ownerCount) {
+    shipments.views.setOwners(owners.views);
+    shipments.applyChange(List.of(), shipments.generateRows(shipmentCount));
+    owners.applyChange(List.of(), owners.generateRows(ownerCount));
   }
 
   private static void checkSeed(String shape, long seed) {

@@ -2,6 +2,7 @@ package io.yardmaster.query.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.KeyModel;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -74,6 +75,15 @@ class FloatSumTest {
     shipments.applyChange(shipments.getRows(), rowsWithNull);
 
     assertSum(null);
+  }
+
+  @Test
+  void returnsTheMedianOfAScanIfTheFirstZeroIsNegative() {
+    shipments.applyChange(List.of(), createRows(-0.0, 0.0, 0.0, 0.0, 0.0));
+    LogicalPlan plan = catalog.planQuery("SELECT MEDIAN(celsius) FROM shipments");
+
+    assertThat(shipments.views.runThroughViews(catalog.distributePlan(plan), 0))
+        .isEqualTo(shipments.views.computeExpectedRows(plan));
   }
 
   private void assertTemporarySum(double expected, double... addedValues) {

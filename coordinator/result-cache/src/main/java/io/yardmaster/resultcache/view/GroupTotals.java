@@ -2,8 +2,8 @@ package io.yardmaster.resultcache.view;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import com.google.common.math.LongMath;
-import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.KeyTable;
@@ -29,8 +29,11 @@ final class GroupTotals {
   /** A run with less than this fraction of its state's rows is soon merged into another. */
   private static final int MIN_RUN_SHARE_DIVISOR = 4;
 
-  /** What a reader selects from any run of the same view. */
-  private record ReaderKey(Object view, List<Expr> conjuncts, List<Integer> groupKeys) {}
+  /** A {@link ReaderKey} with its state's key. A slot has one for each state that it sums. */
+  private static final long READER_KEY_BYTES = 512;
+
+  /** What a reader selects from any run of the same view. It retains no literal. */
+  private record ReaderKey(Object stateKey, HashCode selectionHash) {}
 
   private final Batch rows;
   private final KeyTable groups;
@@ -62,12 +65,8 @@ final class GroupTotals {
       List<SortedRun> otherRuns = new ArrayList<>(read.state().getRuns());
       List<SortedRun> stableRuns = listStableRuns(read);
       if (!stableRuns.isEmpty()) {
-        ViewReader reader = read.reader();
         slotKey.add(
-            new ReaderKey(
-                stateKeys.get(otherReads.size()),
-                reader.getPulledUpConjuncts(),
-                reader.getGroupKeys()));
+            new ReaderKey(stateKeys.get(otherReads.size()), read.reader().computeSelectionHash()));
         runIdentities.addAll(Lists.transform(stableRuns, SortedRun::getIdentity));
         stableReads.add(read.withRuns(stableRuns));
         otherRuns.removeAll(stableRuns);
@@ -84,7 +83,9 @@ final class GroupTotals {
                 values.getOrCompute(
                     runIdentities,
                     () -> tryCreate(stableReads, layout, memory),
-                    created -> created.map(GroupTotals::getRetainedBytes).orElse(0L)));
+                    created ->
+                        READER_KEY_BYTES * slotKey.size()
+                            + created.map(GroupTotals::getRetainedBytes).orElse(0L)));
     return totals.isEmpty() ? null : totals.orElseThrow().tryAddRows(otherReads, layout, memory);
   }
 

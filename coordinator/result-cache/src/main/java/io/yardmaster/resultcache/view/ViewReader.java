@@ -3,7 +3,11 @@ package io.yardmaster.resultcache.view;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.ExpressionCodec;
 import io.yardmaster.engine.expression.RowFilter;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.expression.Expressions;
@@ -84,11 +88,7 @@ final class ViewReader {
             ? null
             : InterruptibleFunctions.COMPILER.compileFilter(
                 Expressions.replaceParts(
-                    Expressions.createConjunction(residuals),
-                    Maps.toMap(
-                        operands,
-                        operand ->
-                            new Expr.ColumnReference(keys.indexOf(operand), operand.type()))),
+                    Expressions.createConjunction(residuals), referenceKeys(operands)),
                 view.getBuildTypes());
   }
 
@@ -129,6 +129,22 @@ final class ViewReader {
 
   List<Expr> getPulledUpConjuncts() {
     return pulledUpConjuncts;
+  }
+
+  /**
+   * Identifies the rows and groups that this selects, among all readers of views with its view's
+   * fingerprint. Their sources may number the columns differently, but their keys have one order.
+   */
+  HashCode computeSelectionHash() {
+    Map<Expr, Expr> keyReferences = referenceKeys(keys);
+    Hasher hasher = Hashing.sha256().newHasher().putInt(groupKeys.size());
+    groupKeys.forEach(hasher::putInt);
+    for (Expr conjunct : pulledUpConjuncts) {
+      byte[] encoded =
+          ExpressionCodec.encode(Expressions.replaceParts(conjunct, keyReferences)).toByteArray();
+      hasher.putInt(encoded.length).putBytes(encoded);
+    }
+    return hasher.hash();
   }
 
   List<Integer> getGroupKeys() {
@@ -179,6 +195,12 @@ final class ViewReader {
             keys.indexOf(key),
             InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type()))));
     return true;
+  }
+
+  /** Maps each of {@code operands}, which are keys, to its column in the view's rows. */
+  private Map<Expr, Expr> referenceKeys(List<Expr> operands) {
+    return Maps.toMap(
+        operands, operand -> new Expr.ColumnReference(keys.indexOf(operand), operand.type()));
   }
 
   private static BitSet toBitSet(List<Integer> indexes) {
