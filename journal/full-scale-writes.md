@@ -106,7 +106,7 @@ One coordinator and 6 nodes on 12 cores of a shared machine, a table of 18 colum
 
 On the idle VM, `--scenario one-stream` with only the first change took 227 and 170 MB/s, against 180 to 187 before. There each coordinator gets a load only every 45 s, so its code is still cold.
 **G22's 300 MB/s is not met.** What remains on the load's thread is tokenizing, at 0.5 µs a row or 400 MB/s. The nodes' connections were no limit: the window was open in 13 of 16 traced loads.
-Tokenizing in parallel and inflating on another thread were not built. The second needs another way to tell a stalled sender, because that listener must run on the load's thread.
+Slow nodes and a nearly stopped node were not measured again. Tokenizing in parallel and inflating on another thread were not built. The second needs another way to tell a stalled sender, because that listener must run on the load's thread.
 
 Median ms on the later cluster, and the coordinator's CPU time without its compilers. The nodes were still merging earlier loads, so the times of 100 rows vary by a factor of three.
 
@@ -135,3 +135,17 @@ Event CSV in loads of 20,000 rows, at 400,000 rows a second on three coordinator
 | 1.5 | 0.35 | 0.25 | 0.3 | 0.7 |
 
 The last column hardly grows with the rows. One coordinator, which forwards nothing, needs 2.0 µs in all. No method has 4% of the profile.
+
+## Small loads
+
+**They were slower than on 0.3.0 in both pairs, and the cause is not known.** `--profile local --nodes 6`, 4,000 loads a minute and 100 queries a second, 30 s of warm-up and 45 s measured.
+The two builds ran side by side on 6 cores each, which they swapped for the second pair, on a machine at a load average of up to 64.
+
+| Pair | 0.3.0 | This release |
+|---|---|---|
+| 1, with `node_compaction_rate=1600` | 53 / 206 | 75 / 420 |
+| 2 | 75 / 498 | 96 / 570 |
+| With the default rate, at which `ClusterBacklog` sets the latency | 1,060 / 2,184; 1,116 / 2,101 | 1,196 / 2,230; 1,222 / 2,162 |
+
+Every phase was slower, the read barrier too, and no limiter delayed a load in the first two pairs. That suggests more CPU time on too few cores, and no wait in the write path.
+The cores of each build were not recorded. Repeat it on an idle machine, with those cores and a profile.
