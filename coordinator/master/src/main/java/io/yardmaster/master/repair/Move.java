@@ -6,16 +6,16 @@ import io.yardmaster.metadata.proto.StorageNode;
 /**
  * A rebalancing step: the tablet's replica on one node is replaced by one on another.
  *
- * @param retryCount how often its repair has been interrupted
+ * @param deniedPauseCount how many of its repairs have needed a pause of commits, and got none
  */
 public record Move(
     TabletKey tablet,
     long sourceNodeId,
     StorageNode destination,
     MoveReason reason,
-    int retryCount) {
+    int deniedPauseCount) {
   /** From then on, the destination is so slow that only a pause lets it catch up. */
-  private static final int MAX_RETRY_COUNT_WITHOUT_PAUSE = 10;
+  private static final int MAX_DENIED_PAUSE_COUNT = 10;
 
   public Move(TabletKey tablet, long sourceNodeId, StorageNode destination, MoveReason reason) {
     this(tablet, sourceNodeId, destination, reason, 0);
@@ -27,10 +27,10 @@ public record Move(
   }
 
   boolean mayPauseCommits() {
-    return !followsHeat() || retryCount >= MAX_RETRY_COUNT_WITHOUT_PAUSE;
+    return !followsHeat() || deniedPauseCount >= MAX_DENIED_PAUSE_COUNT;
   }
 
-  Move withRetry() {
-    return new Move(tablet, sourceNodeId, destination, reason, retryCount + 1);
+  Move withDeniedPause() {
+    return new Move(tablet, sourceNodeId, destination, reason, deniedPauseCount + 1);
   }
 }

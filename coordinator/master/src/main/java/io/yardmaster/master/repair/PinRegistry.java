@@ -32,10 +32,12 @@ final class PinRegistry {
   /** One future for each replica change that is planned and not yet decided. */
   private final Map<Long, CompletableFuture<Void>> pendingChanges = new HashMap<>();
 
+  private final long startNanos;
   private long changeCount;
 
   PinRegistry(MasterContext masterContext) {
     this.masterContext = masterContext;
+    startNanos = masterContext.nanoTime();
   }
 
   /** Registers a planned replica change. Run the result once the change is decided. */
@@ -64,9 +66,12 @@ final class PinRegistry {
     return pins.stream().anyMatch(pin -> pin.partitionIds().contains(partitionId));
   }
 
-  /** Returns whether a load would lose its majority if {@code promoted} replaced {@code voter}. */
+  /**
+   * Returns whether a load may lose its majority if {@code promoted} replaces {@code voter}. A new
+   * master assumes so until the pins of its predecessor would have expired.
+   */
   boolean needsVoter(Replica voter, Replica promoted, List<Replica> voters, int majority) {
-    return pins.stream()
+    return masterContext.nanoTime() - startNanos < PIN_DURATION.toNanos() || pins.stream()
         .filter(pin -> pin.isWritten(voter) && !pin.isWritten(promoted))
         .anyMatch(pin -> voters.stream().filter(pin::isWritten).count() == majority);
   }

@@ -331,7 +331,7 @@ public final class RepairScheduler {
                       replica.nodeId() == move.destination().getId()
                           && !replica.isVoting()
                           && !repair.getNodes().hasExceededFailureTimeout(replica))) {
-        interruptedMoves.put(key, move.withRetry());
+        interruptedMoves.put(key, repair.wasPauseDenied() ? move.withDeniedPause() : move);
       }
     }
     checkIfRequested(key);

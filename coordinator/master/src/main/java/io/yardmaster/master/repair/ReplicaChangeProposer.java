@@ -26,6 +26,7 @@ final class ReplicaChangeProposer {
   private Runnable pauseRelease = () -> {};
   private boolean hasRequestedPause;
   private boolean awaitsPause;
+  private boolean wasPauseDenied;
   private int refusalCount;
 
   ReplicaChangeProposer(RepairContext context, TabletRepair repair, boolean mayPauseCommits) {
@@ -41,6 +42,10 @@ final class ReplicaChangeProposer {
 
   boolean hasRequestedPause() {
     return hasRequestedPause;
+  }
+
+  boolean wasPauseDenied() {
+    return wasPauseDenied;
   }
 
   /** Adds the evidence to {@code change}, and continues the repair once it is decided. */
@@ -69,7 +74,8 @@ final class ReplicaChangeProposer {
 
   /** Observes again during a pause of the table's commits. Returns false if none is allowed. */
   boolean tryPauseCommits(long tableId) {
-    if (hasRequestedPause || !mayPauseCommits) {
+    wasPauseDenied = !mayPauseCommits;
+    if (hasRequestedPause || wasPauseDenied) {
       return false;
     }
     hasRequestedPause = true;

@@ -124,6 +124,10 @@ final class TabletRepair {
     return cloneDestinationId != 0 || proposer.isWaiting() || isRestaging || awaitsStraggler;
   }
 
+  boolean wasPauseDenied() {
+    return proposer.wasPauseDenied();
+  }
+
   RepairNodeView getNodes() {
     return nodes;
   }

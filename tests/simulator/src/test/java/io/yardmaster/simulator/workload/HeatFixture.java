@@ -167,7 +167,7 @@ abstract class HeatFixture extends ScriptedFixture {
   }
 
   /** Not the master, which a test may kill. */
-  private CoordinatorHost getWriter() {
+  CoordinatorHost getWriter() {
     return cluster.getCoordinators().stream()
         .filter(host -> !host.equals(cluster.getMaster()) && host.getProcess().isAlive())
         .findFirst()
