@@ -5,7 +5,7 @@
   `TOO_MANY_VERSIONS` for about 55 s. No acknowledged row was lost.
 - **Cause.** While the source retains version 2 (`stale_rowset_retention`, 600 s), a first clone copies up to one rowset per version (C2),
   regardless of `max_rowset_count` (C4). The new replica merges 16 a second (P6), and refuses writes until it has fewer than 1,000.
-  Optional moves avoid such partitions. Decommissioning and the relief of full disks do not, and `RepairPlanner.findPromotion` let such a
+  Optional moves avoid such partitions. Decommissioning and the relief of full disks do not, and `MembershipRules.findPromotion` let such a
   replica replace a healthy voter.
 - **Fix.** A new replica with 500 or more unmerged rowsets replaces no voter that the tablet's writable majority needs. It still replaces
   a dead or lagging voter at once. The wait ends after 10 minutes (`PromotionDelays`), because a busy tablet might never get below that count.

@@ -11,7 +11,7 @@ decommissioning node, and in a repair also for the source of a move. The discard
 **Fix.**
 
 - `NodeMonitor.isExpired` holds only for a node that is dropped, or dead for `dead_node_grace_period`. The alerts, the statement and
-  `RepairPlanner.mayReturn` use it, and with that the advice to truncate.
+  `TabletState.mayReturn` use it, and with that the advice to truncate.
 - The statement is refused while the expired nodes may hold the only copy of a pre-committed load in a lost tablet, and names that load.
 - The repair quarantines nothing while that is true of any load that was not discarded. Two committed loads cannot refuse each
   other's statement, or neither could be discarded, so the tablet waits until both are.

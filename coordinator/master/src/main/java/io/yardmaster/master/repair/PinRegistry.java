@@ -71,8 +71,9 @@ final class PinRegistry {
    * master assumes so until the pins of its predecessor would have expired.
    */
   boolean needsVoter(Replica voter, Replica promoted, List<Replica> voters, int majority) {
-    return masterContext.nanoTime() - startNanos < PIN_DURATION.toNanos() || pins.stream()
-        .filter(pin -> pin.isWritten(voter) && !pin.isWritten(promoted))
-        .anyMatch(pin -> voters.stream().filter(pin::isWritten).count() == majority);
+    return masterContext.nanoTime() - startNanos < PIN_DURATION.toNanos()
+        || pins.stream()
+            .filter(pin -> pin.isWritten(voter) && !pin.isWritten(promoted))
+            .anyMatch(pin -> voters.stream().filter(pin::isWritten).count() == majority);
   }
 }

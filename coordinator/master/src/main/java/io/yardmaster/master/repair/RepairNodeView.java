@@ -15,7 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes as one {@link TabletRepair} has experienced them, and as its move wants them. */
-final class RepairNodeView implements RepairPlanner.NodeView {
+final class RepairNodeView implements TabletState.NodeView {
   /** A replica that does not vote is replaced after its repairs have failed for this long. */
   private static final Duration NEW_REPLICA_GRACE_PERIOD = Duration.ofSeconds(30);
 

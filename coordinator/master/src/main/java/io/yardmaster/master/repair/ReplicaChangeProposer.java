@@ -49,16 +49,16 @@ final class ReplicaChangeProposer {
   }
 
   /** Adds the evidence to {@code change}, and continues the repair once it is decided. */
-  void proposeChange(RepairPlanner planner, ReplicaChange.Builder change, Runnable onAccepted) {
-    addEvidence(planner, change);
+  void proposeChange(TabletState state, ReplicaChange.Builder change, Runnable onAccepted) {
+    addEvidence(state, change);
     // A pre-committed load can block a removal for days, which must not fill the journal.
     if (!JournalReplay.isAcceptable(masterContext.getTransactionStore(), change.build())) {
-      continueAfterRefusal(planner, change);
+      continueAfterRefusal(state, change);
       return;
     }
     Runnable onDecided = context.pins().addPendingChange();
     journalChange(
-        planner.partition().tableId(),
+        state.partition().tableId(),
         change.build(),
         outcome -> {
           onDecided.run();
@@ -67,7 +67,7 @@ final class ReplicaChangeProposer {
             onAccepted.run();
             repair.observeReplicas();
           } else {
-            continueAfterRefusal(planner, change);
+            continueAfterRefusal(state, change);
           }
         });
   }
@@ -93,13 +93,13 @@ final class ReplicaChangeProposer {
     return true;
   }
 
-  private void addEvidence(RepairPlanner planner, ReplicaChange.Builder change) {
-    TabletObservation observation = planner.observation();
+  private void addEvidence(TabletState state, ReplicaChange.Builder change) {
+    TabletObservation observation = state.observation();
     change
-        .setPartitionId(planner.partition().id())
+        .setPartitionId(state.partition().id())
         .setBucket(observation.bucket())
         .setObservedJournalIndex(observation.image().journalIndex());
-    for (Replica replica : planner.tablet().replicas()) {
+    for (Replica replica : state.tablet().replicas()) {
       change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
       observation
           .findInfo(replica)
@@ -114,19 +114,19 @@ final class ReplicaChangeProposer {
   }
 
   /** Most refusals only mean that a load has overtaken the observation. */
-  private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
+  private void continueAfterRefusal(TabletState state, ReplicaChange.Builder change) {
     if (++refusalCount < MAX_REFUSAL_COUNT) {
-      repair.refreshObservation(planner);
-    } else if (!isObservationStale(planner, change)
-        || !tryPauseCommits(planner.partition().tableId())) {
+      repair.refreshObservation(state);
+    } else if (!isObservationStale(state, change)
+        || !tryPauseCommits(state.partition().tableId())) {
       repair.finish(TabletRepair.Result.RETRY_LATER);
     }
   }
 
   /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
-  private boolean isObservationStale(RepairPlanner planner, ReplicaChange.Builder change) {
+  private boolean isObservationStale(TabletState state, ReplicaChange.Builder change) {
     Partition partition = masterContext.getImage().partitions().get(change.getPartitionId());
-    long targetVersion = planner.targetVersion();
+    long targetVersion = state.targetVersion();
     ReplicaChange.Builder current = change.clone();
     change
         .getContiguousVersionsMap()

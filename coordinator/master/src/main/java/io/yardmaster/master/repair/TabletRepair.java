@@ -209,11 +209,11 @@ final class TabletRepair {
       observeReplicas();
       return;
     }
-    RepairPlanner planner = createPlanner(partition, tablet, observation);
-    RepairStep step = strategy.apply(planner);
+    TabletState state = createState(partition, tablet, observation);
+    RepairStep step = strategy.apply(new RepairPlanner(state));
     logger.debug("tabletId={}: {}", tablet.id(), step);
-    recordDataLoss(planner);
-    executeStep(step, planner);
+    recordDataLoss(state);
+    executeStep(step, state);
   }
 
   /**
@@ -224,14 +224,15 @@ final class TabletRepair {
     if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
       return false;
     }
-    RepairStep step = strategy.apply(createPlanner(partition, tablet, observation));
+    RepairStep step =
+        strategy.apply(new RepairPlanner(createState(partition, tablet, observation)));
     return step instanceof Publish || step instanceof Clone;
   }
 
-  private RepairPlanner createPlanner(
+  private TabletState createState(
       Partition partition, Tablet tablet, TabletObservation observation) {
     context.divergence().recordObservation(partition, tablet, observation);
-    return new RepairPlanner(
+    return new TabletState(
         masterContext.getTransactionStore(),
         partition,
         tablet,
@@ -246,10 +247,10 @@ final class TabletRepair {
         nodes);
   }
 
-  private void executeStep(RepairStep step, RepairPlanner planner) {
-    Partition partition = planner.partition();
-    Tablet tablet = planner.tablet();
-    TabletObservation observation = planner.observation();
+  private void executeStep(RepairStep step, TabletState state) {
+    Partition partition = state.partition();
+    Tablet tablet = state.tablet();
+    TabletObservation observation = state.observation();
     NodeCommands nodeCommands = context.nodeCommands();
     ReplicaChange.Builder change = ReplicaChange.newBuilder();
     switch (step) {
@@ -277,11 +278,11 @@ final class TabletRepair {
       case Add(long nodeId) -> {
         context.placer().adjustReplicaCount(nodeId, 1);
         diskReservations.add(context.placer().reserveBytes(nodeId, observation.getMaxSizeBytes()));
-        proposer.proposeChange(planner, change.setAddNodeId(nodeId), () -> {});
+        proposer.proposeChange(state, change.setAddNodeId(nodeId), () -> {});
       }
       case Promote(Replica replica, long replacedId) ->
           proposer.proposeChange(
-              planner,
+              state,
               change.setPromoteReplicaId(replica.id()).setReplacedReplicaId(replacedId),
               () ->
                   tablet
@@ -289,12 +290,12 @@ final class TabletRepair {
                       .ifPresent(replaced -> finishReplacement(tablet, replaced, observation)));
       case Demote(Replica replica) ->
           proposer.proposeChange(
-              planner,
+              state,
               change.setDemoteReplicaId(replica.id()),
               () -> context.divergence().setQuarantinedAsCorrupt(replica, false));
       case Quarantine(Replica replica, String reason) ->
           proposer.proposeChange(
-              planner,
+              state,
               change
                   .setQuarantineReplicaId(replica.id())
                   .setIsCorrupt(observation.isCorrupt(replica)),
@@ -310,7 +311,7 @@ final class TabletRepair {
               });
       case Remove(Replica replica) ->
           proposer.proposeChange(
-              planner,
+              state,
               change.setRemoveReplicaId(replica.id()),
               () -> dropReplica(replica, observation));
     }
@@ -468,7 +469,7 @@ final class TabletRepair {
   }
 
   /** Asks only the fast nodes again, since their replies aged while a slow one was awaited. */
-  void refreshObservation(RepairPlanner planner) {
+  void refreshObservation(TabletState state) {
     long maxLatencyNanos = latencyNanosByNodeId.values().stream().reduce(0L, Math::max);
     List<Long> fastNodeIds =
         List.copyOf(
@@ -478,7 +479,7 @@ final class TabletRepair {
         || maxLatencyNanos < MIN_SLOW_LATENCY.toNanos()) {
       observeReplicas();
     } else {
-      requestReplicas(planner.tablet(), planner.observation(), fastNodeIds);
+      requestReplicas(state.tablet(), state.observation(), fastNodeIds);
     }
   }
 
@@ -488,18 +489,18 @@ final class TabletRepair {
     callback.accept(result);
   }
 
-  private void recordDataLoss(RepairPlanner planner) {
-    String alertKey = "lost tablet " + planner.tablet().id();
-    if (planner.hasSource()) {
+  private void recordDataLoss(TabletState state) {
+    String alertKey = "lost tablet " + state.tablet().id();
+    if (state.hasSource()) {
       masterContext.clearAlert(alertKey);
-    } else if (planner.hasLostData()) {
-      Partition partition = planner.partition();
+    } else if (state.hasLostData()) {
+      Partition partition = state.partition();
       masterContext.raiseAlert(
           alertKey,
           image -> image.partitions().containsKey(key.partitionId()),
           "No replica of tabletId=%d in partition '%s' of table '%s' has visibleVersion=%d. Restore a node's disk, or truncate the partition and load it again"
               .formatted(
-                  planner.tablet().id(),
+                  state.tablet().id(),
                   partition.definition().getName(),
                   masterContext.getImage().getTableOf(partition).name(),
                   partition.getVisibleTabletVersion(key.bucket())));

@@ -1,7 +1,7 @@
 package io.yardmaster.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.collect.Iterables;
+
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -11,13 +11,8 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.simulator.cluster.CoordinatorHost;
-import io.yardmaster.simulator.node.NodeHost;
-import io.yardmaster.simulator.runtime.Network;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,7 +76,8 @@ class HeatMovesBesideStreamTest extends HeatFixture {
   }
 
   private CompletableFuture<LoadResult> commitStream() {
-    return transaction.commit(buffer.takeRows(), LoadLabel.newBuilder().setLabel("long").build(), this::createDeadline);
+    return transaction.commit(
+        buffer.takeRows(), LoadLabel.newBuilder().setLabel("long").build(), this::createDeadline);
   }
 
   private long createDeadline() {
