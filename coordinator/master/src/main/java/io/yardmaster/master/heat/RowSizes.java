@@ -2,7 +2,6 @@ package io.yardmaster.master.heat;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.Table;
 
 /**
  * Estimates bytes from rows. Commits count only rows, and measured sizes arrive a minute late with
@@ -13,14 +12,8 @@ public final class RowSizes {
 
   private RowSizes() {}
 
-  /** Returns 0 if the table of {@code partition} was dropped. */
   static double estimateBytes(MetadataImage image, Partition partition, double rowCount) {
-    return image
-        .catalog()
-        .findTable(partition.tableId())
-        .map(Table::definition)
-        .map(definition -> rowCount * definition.getColumnsCount() * BYTES_PER_VALUE)
-        .orElse(0.0);
+    return rowCount * image.getTableOf(partition).definition().getColumnsCount() * BYTES_PER_VALUE;
   }
 
   /** Returns the size of one replica of an average tablet of {@code partition}. */

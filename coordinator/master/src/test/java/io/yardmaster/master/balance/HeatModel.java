@@ -8,6 +8,9 @@ import io.yardmaster.master.heat.TrafficSample;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.proto.RecycledObject;
+import org.pcollections.PSortedMap;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
@@ -62,6 +65,12 @@ final class HeatModel {
             partition
                 .withNextVersionCommitted()
                 .withNextVersionVisible(PartitionStatistics.ofRowCount(rowCount)));
+  }
+
+  void dropTable(long tableId) {
+    updateImage(
+        image.catalog().addToRecycleBin(RecycledObject.newBuilder().setId(tableId).build()),
+        image.partitions());
   }
 
   NodeLoads getLoads() {
@@ -130,14 +139,16 @@ final class HeatModel {
   }
 
   private void updatePartition(long partitionId, UnaryOperator<Partition> change) {
+    updateImage(image.catalog(), image.partitions().plus(partitionId, change.apply(image.getPartition(partitionId))));
+  }
+
+  private void updateImage(Catalog catalog, PSortedMap<Long, Partition> partitions) {
     image =
         new MetadataImage(
             image.journalIndex(),
             image.cluster(),
             image.nodes(),
-            image.catalog(),
-            image.accounts(),
-            image.partitions().plus(partitionId, change.apply(image.getPartition(partitionId))),
+catalog, image.accounts(), partitions,
             image.unfinishedTransactions(),
             image.idBlocks());
   }

@@ -8,6 +8,8 @@ import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.master.heat.RowSizes;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
@@ -61,6 +63,30 @@ class HeatPlannerTest {
 
     assertThat(model.runSeconds(15)).isEmpty();
     assertThat(model.runSeconds(600)).hasSizeBetween(2, 5);
+  }
+
+  @Test
+  void copiesNoLargeReplicaOfDroppedTable() {
+    model.addVersion(partitionId, BUCKET_COUNT * 10_000_000L);
+    model.ratesByPartitionId.put(partitionId, HOT_VERSIONS);
+    assertThat(model.runSeconds(10)).isEmpty();
+
+    model.ratesByPartitionId.clear();
+    model.dropTable(model.image.getPartition(partitionId).tableId());
+
+    assertThat(model.runSeconds(60)).isEmpty();
+  }
+
+  @Test
+  void estimatesIndexSegmentByItsOwnColumns() {
+    model.addVersion(partitionId, BUCKET_COUNT * 1_000);
+    Partition partition = model.image.getPartition(partitionId);
+    Partition segment =
+        partition.withDefinition(partition.definition().toBuilder().setCompanionId(1).build());
+
+    // The table has 10 columns and no key, so an entry has only its hash and its partition id.
+    assertThat(RowSizes.estimateReplicaBytes(model.image, partition)).isEqualTo(100_000);
+    assertThat(RowSizes.estimateReplicaBytes(model.image, segment)).isEqualTo(20_000);
   }
 
   @Test
