@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all stages of one query share.
  *
+ * @param newestImage has the replicas of the tablets that have moved since {@code image}
  * @param deadlineNanos on the dispatcher's clock
  * @param memoryLimitBytes for each fragment; 0 leaves the limit to the node
  * @param extraFragmentsAllowed whether a scan may be hedged and split, which costs work and saves
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record DispatchContext(
     MetadataImage image,
+    Supplier<MetadataImage> newestImage,
     long deadlineNanos,
     long memoryLimitBytes,
     boolean extraFragmentsAllowed,
@@ -29,17 +31,21 @@ public record DispatchContext(
       long memoryLimitBytes,
       boolean extraFragmentsAllowed,
       ReplicaFailures failures) {
-    this(image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, null);
+    this(image, () -> image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, null);
+  }
+
+  public DispatchContext withNewestImage(Supplier<MetadataImage> newest) {
+    return new DispatchContext(image, newest, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, fragmentPermits, nodePermits);
   }
 
   public DispatchContext withPacing(Supplier<Permit> permits) {
     return new DispatchContext(
-        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits, null);
+        image, newestImage, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits, null);
   }
 
   public DispatchContext withNodePermits(NodePermits permits) {
     return new DispatchContext(
-        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, permits);
+        image, newestImage, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, permits);
   }
 
   /** Returns 0 if a fragment would start on the node at once. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +98,23 @@ public final class ReplicaFailures {
         "%s, contiguousVersion=%d".formatted(fault.getStatus(), fault.getContiguousVersion()));
   }
 
+  boolean isEmpty() {
+    return reasonsByNodeId.isEmpty() && reasonsByReplicaId.isEmpty();
+  }
+
+  /** Returns whether no replica of {@code tablet} may be tried. */
+  boolean excludesAllReplicas(TabletScan tablet) {
+    TabletLayout layout = tablet.layout();
+    return IntStream.range(layout.getFirstReplicaIndex(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
+        .allMatch(slot -> findReason(layout, slot) != null);
+  }
+
   /** Returns why the replica in {@code slot} cannot be read, or null if it may be tried. */
   @Nullable String findReason(TabletLayout layout, int slot) {
     if (!layout.isVoting(slot)) {
       return layout.getState(slot).name();
     }
-    if (reasonsByNodeId.isEmpty() && reasonsByReplicaId.isEmpty()) {
+    if (isEmpty()) {
       return null;
     }
     String reason = reasonsByReplicaId.get(layout.getReplicaId(slot));
@@ -111,7 +123,7 @@ public final class ReplicaFailures {
 
   /** Returns the refusal of a query for which every replica of {@code tablet} is ruled out. */
   YardmasterException createRefusal(TabletScan tablet, MetadataImage image) {
-    TabletLayout layout = tablet.getLayout();
+    TabletLayout layout = tablet.layout();
     StringJoiner reasons = new StringJoiner("; ");
     for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
         slot < layout.getEndSlot(tablet.bucket());

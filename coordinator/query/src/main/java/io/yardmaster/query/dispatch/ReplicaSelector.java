@@ -4,6 +4,7 @@ import io.yardmaster.cluster.topology.NodeHealth;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -88,10 +89,14 @@ final class ReplicaSelector {
 
   /** Assigns each tablet to exactly one node, or throws {@code REPLICA_UNAVAILABLE}. */
   List<NodeScan> assignTablets(
-      List<TabletScan> tablets, DispatchContext context, LongSet excludedNodeIds) {
+      List<TabletScan> plannedTablets, DispatchContext context, LongSet excludedNodeIds) {
+    List<TabletScan> tablets =
+        context.failures().isEmpty()
+            ? plannedTablets
+            : plannedTablets.stream().map(tablet -> followMoves(tablet, context)).toList();
     Long2ObjectMap<Candidate> candidates = listCandidates(tablets, context);
     for (TabletScan tablet : tablets) {
-      TabletLayout layout = tablet.getLayout();
+      TabletLayout layout = tablet.layout();
       long rowCount = tablet.partitionScan().estimateRowsPerTablet();
       double maxWaitNanos = computeToleratedWaitNanos(tablet, candidates);
       Candidate best = null;
@@ -142,7 +147,7 @@ final class ReplicaSelector {
 
   /** Returns whether a live node other than {@code excludedNodeIds} may serve {@code tablet}. */
   boolean hasLiveReplica(TabletScan tablet, DispatchContext context, LongSet excludedNodeIds) {
-    TabletLayout layout = tablet.getLayout();
+    TabletLayout layout = tablet.layout();
     return IntStream.range(
             layout.getFirstReplicaIndex(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
         .anyMatch(
@@ -173,9 +178,24 @@ final class ReplicaSelector {
     return nodeIds.subList(0, Math.min(maxCount, nodeIds.size()));
   }
 
+  /**
+   * Takes the newest replicas of {@code tablet} once all its known ones have failed, because a query that has returned rows cannot start again. The version stays. A node that has joined since the query began needs that restart.
+   */
+  private static TabletScan followMoves(TabletScan tablet, DispatchContext context) {
+    if (!context.failures().excludesAllReplicas(tablet)) {
+      return tablet;
+    }
+    Partition newest = context.newestImage().get().partitions().get(tablet.getPartitionId());
+    return newest != null
+            && newest.layout().getTablet(tablet.bucket()).replicas().stream()
+                .allMatch(replica -> context.image().nodes().containsKey(replica.nodeId()))
+        ? new TabletScan(tablet.partitionScan(), tablet.bucket(), newest.layout())
+        : tablet;
+  }
+
   private static double computeToleratedWaitNanos(
       TabletScan tablet, Long2ObjectMap<Candidate> candidates) {
-    TabletLayout layout = tablet.getLayout();
+    TabletLayout layout = tablet.layout();
     double minWaitNanos = Double.POSITIVE_INFINITY;
     for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
         slot < layout.getEndSlot(tablet.bucket());
@@ -193,7 +213,7 @@ final class ReplicaSelector {
    * about {@link #TARGET_ROWS_PER_NODE}. A power of two of them changes rarely as the tablets grow.
    */
   private static int computeAffinityIndex(TabletScan tablet, int slot, long rowCount) {
-    TabletLayout layout = tablet.getLayout();
+    TabletLayout layout = tablet.layout();
     int firstReplicaIndex = layout.getFirstReplicaIndex(tablet.bucket());
     int endSlot = layout.getEndSlot(tablet.bucket());
     long position =
@@ -210,7 +230,7 @@ final class ReplicaSelector {
     Long2ObjectMap<Candidate> candidates =
         new Long2ObjectOpenHashMap<>(Math.min(3 * tablets.size(), 256));
     for (TabletScan tablet : tablets) {
-      TabletLayout layout = tablet.getLayout();
+      TabletLayout layout = tablet.layout();
       for (int slot = layout.getFirstReplicaIndex(tablet.bucket());
           slot < layout.getEndSlot(tablet.bucket());
           slot++) {

@@ -5,12 +5,17 @@ import io.yardmaster.query.pruning.PartitionScan;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One tablet to read at its partition's visible version. */
-public record TabletScan(PartitionScan partitionScan, int bucket) {
+/**
+ * One tablet to read at its partition's visible version.
+ *
+ * @param layout that of the partition, or a newer one if the tablet has moved
+ */
+public record TabletScan(PartitionScan partitionScan, int bucket, TabletLayout layout) {
   static List<TabletScan> listTablets(List<PartitionScan> partitions) {
     List<TabletScan> tablets = new ArrayList<>(PartitionScan.countTablets(partitions));
     for (PartitionScan partition : partitions) {
-      partition.buckets().forEach(bucket -> tablets.add(new TabletScan(partition, bucket)));
+      TabletLayout layout = partition.partition().layout();
+      partition.buckets().forEach(bucket -> tablets.add(new TabletScan(partition, bucket, layout)));
     }
     return tablets;
   }
@@ -19,12 +24,8 @@ public record TabletScan(PartitionScan partitionScan, int bucket) {
     return partitionScan.partition().id();
   }
 
-  TabletLayout getLayout() {
-    return partitionScan.partition().layout();
-  }
-
   long getTabletId() {
-    return getLayout().getTabletId(bucket);
+    return layout.getTabletId(bucket);
   }
 
   long getVersion() {
@@ -32,6 +33,6 @@ public record TabletScan(PartitionScan partitionScan, int bucket) {
   }
 
   long getReplicaId(long nodeId) {
-    return getLayout().getReplicaId(getLayout().findSlot(bucket, nodeId));
+    return layout.getReplicaId(layout.findSlot(bucket, nodeId));
   }
 }

@@ -354,6 +354,6 @@ final class RunningQuery implements QueryResult {
         control.getDeadlineNanos(),
         options.memoryLimitBytes(),
         /* extraFragmentsAllowed= */ !cost.isHeavy(),
-        new ReplicaFailures());
+        new ReplicaFailures()).withNewestImage(services.newestImage());
   }
 }

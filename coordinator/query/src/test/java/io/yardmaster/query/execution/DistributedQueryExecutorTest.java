@@ -206,6 +206,21 @@ class DistributedQueryExecutorTest {
   }
 
   @Test
+  void followsAMovedTabletAfterReturningRows() {
+    events.partitions().getEntries().forEach(entry -> warehouse.moveReplicas(entry.id(), 4));
+    LogicalPlan plan = new LogicalPlan.UnionAll(List.of(scanTable(events), scanTable(hubs)));
+    int expectedRowCount = warehouse.computeExpectedRows(plan, warehouse.getImage()).size();
+    QueryResult result = fixture.openResult(plan);
+    int returnedRowCount = result.nextBatch().getRowCount();
+    warehouse.loadRandomRows(hubs, 5, new Random(3));
+    warehouse.moveReplicas(hubs.partitions().getEntries().getFirst().id(), 5);
+    fixture.nodes.setBehavior(Behavior.UNREACHABLE, 1, 2, 3);
+
+    assertThat(fixture.awaitRows(fixture.startReader(result)))
+        .hasSize(expectedRowCount - returnedRowCount);
+  }
+
+  @Test
   void refusesRatherThanReadALaggingReplica() {
     fixture.nodes.setBehaviorOfAll(Behavior.LAGGING);
 
