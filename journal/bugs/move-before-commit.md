@@ -19,4 +19,4 @@
   Pins now last until the commit is decided, are sent again when a replica fails, and cover the redo log of a streamed two-phase load. A stream takes the same steps before it leaves out a slow node.
 - **Cost.** Beside a slow node, a streamed load's commit takes 200 ms longer, and the other two replicas of its tablets cannot move for 4 s.
 - **Test.** `MovesUnderLoadTest`.
-- **Remains.** A new master learns the pins only within a second. A buffered load still relies on its retries.
+- **Remains.** A buffered load still relies on its retries.

@@ -7,15 +7,14 @@ import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.master.heat.TrafficSample;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Catalog;
-import io.yardmaster.metadata.proto.RecycledObject;
-import org.pcollections.PSortedMap;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.pcollections.PSortedMap;
 
 /** The meter and the planner under Poisson loads. Each round's moves take one second. */
 final class HeatModel {
@@ -139,7 +139,9 @@ final class HeatModel {
   }
 
   private void updatePartition(long partitionId, UnaryOperator<Partition> change) {
-    updateImage(image.catalog(), image.partitions().plus(partitionId, change.apply(image.getPartition(partitionId))));
+    updateImage(
+        image.catalog(),
+        image.partitions().plus(partitionId, change.apply(image.getPartition(partitionId))));
   }
 
   private void updateImage(Catalog catalog, PSortedMap<Long, Partition> partitions) {
@@ -148,7 +150,9 @@ final class HeatModel {
             image.journalIndex(),
             image.cluster(),
             image.nodes(),
-catalog, image.accounts(), partitions,
+            catalog,
+            image.accounts(),
+            partitions,
             image.unfinishedTransactions(),
             image.idBlocks());
   }

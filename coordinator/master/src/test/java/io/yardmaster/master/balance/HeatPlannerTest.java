@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.balance.HeatModel.LoadRate;
+import io.yardmaster.master.heat.RowSizes;
 import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.Move;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.master.heat.RowSizes;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;

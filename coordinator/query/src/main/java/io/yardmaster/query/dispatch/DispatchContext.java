@@ -31,21 +31,51 @@ public record DispatchContext(
       long memoryLimitBytes,
       boolean extraFragmentsAllowed,
       ReplicaFailures failures) {
-    this(image, () -> image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, null);
+    this(
+        image,
+        () -> image,
+        deadlineNanos,
+        memoryLimitBytes,
+        extraFragmentsAllowed,
+        failures,
+        null,
+        null);
   }
 
   public DispatchContext withNewestImage(Supplier<MetadataImage> newest) {
-    return new DispatchContext(image, newest, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, fragmentPermits, nodePermits);
+    return new DispatchContext(
+        image,
+        newest,
+        deadlineNanos,
+        memoryLimitBytes,
+        extraFragmentsAllowed,
+        failures,
+        fragmentPermits,
+        nodePermits);
   }
 
   public DispatchContext withPacing(Supplier<Permit> permits) {
     return new DispatchContext(
-        image, newestImage, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits, null);
+        image,
+        newestImage,
+        deadlineNanos,
+        memoryLimitBytes,
+        extraFragmentsAllowed,
+        failures,
+        permits,
+        null);
   }
 
   public DispatchContext withNodePermits(NodePermits permits) {
     return new DispatchContext(
-        image, newestImage, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null, permits);
+        image,
+        newestImage,
+        deadlineNanos,
+        memoryLimitBytes,
+        extraFragmentsAllowed,
+        failures,
+        null,
+        permits);
   }
 
   /** Returns 0 if a fragment would start on the node at once. */

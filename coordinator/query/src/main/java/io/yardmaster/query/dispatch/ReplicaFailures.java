@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.stream.IntStream;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and replicas that failed one query, which it does not try again. Thread-safe. */
@@ -105,7 +105,8 @@ public final class ReplicaFailures {
   /** Returns whether no replica of {@code tablet} may be tried. */
   boolean excludesAllReplicas(TabletScan tablet) {
     TabletLayout layout = tablet.layout();
-    return IntStream.range(layout.getFirstReplicaIndex(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
+    return IntStream.range(
+            layout.getFirstReplicaIndex(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
         .allMatch(slot -> findReason(layout, slot) != null);
   }
 

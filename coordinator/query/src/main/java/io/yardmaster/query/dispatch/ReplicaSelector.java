@@ -179,7 +179,9 @@ final class ReplicaSelector {
   }
 
   /**
-   * Takes the newest replicas of {@code tablet} once all its known ones have failed, because a query that has returned rows cannot start again. The version stays. A node that has joined since the query began needs that restart.
+   * Takes the newest replicas of {@code tablet} once all its known ones have failed, because a
+   * query that has returned rows cannot start again. The version stays. A node that has joined
+   * since the query began needs that restart.
    */
   private static TabletScan followMoves(TabletScan tablet, DispatchContext context) {
     if (!context.failures().excludesAllReplicas(tablet)) {

@@ -350,10 +350,11 @@ final class RunningQuery implements QueryResult {
 
   private DispatchContext createDispatchContext(MetadataImage image) {
     return new DispatchContext(
-        image,
-        control.getDeadlineNanos(),
-        options.memoryLimitBytes(),
-        /* extraFragmentsAllowed= */ !cost.isHeavy(),
-        new ReplicaFailures()).withNewestImage(services.newestImage());
+            image,
+            control.getDeadlineNanos(),
+            options.memoryLimitBytes(),
+            /* extraFragmentsAllowed= */ !cost.isHeavy(),
+            new ReplicaFailures())
+        .withNewestImage(services.newestImage());
   }
 }
