@@ -1,5 +1,6 @@
 package io.yardmaster.cluster;
 
+import io.yardmaster.metadata.proto.TableDefinition;
 import com.google.common.hash.Hashing;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
@@ -33,8 +34,15 @@ public final class IndexEntries {
     defaultHash = value == null ? 0 : hashValue(Vector.of(column.getType(), value), 0);
   }
 
-  /** Returns why {@code column} cannot have an index, if there is a reason. */
-  public static Optional<String> findUnsupportedReason(Column column) {
+  /** Returns why {@code column} of {@code table} cannot have an index, if there is a reason. */
+  public static Optional<String> findUnsupportedReason(TableDefinition table, Column column) {
+    if (table.getKeyColumnCount() == 0) {
+      return Optional.of("the table has no key columns");
+    }
+    // A deleted row keeps this value for a later partial update (R6), but no build can read it.
+    if (table.hasSequenceColumnId() && table.getSequenceColumnId() == column.getColumnId()) {
+      return Optional.of("the sequence column cannot be indexed");
+    }
     if (Types.isFloatingPoint(column.getType())) {
       return Optional.of("FLOAT and DOUBLE columns cannot be indexed");
     }

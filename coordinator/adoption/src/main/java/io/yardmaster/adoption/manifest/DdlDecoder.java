@@ -153,7 +153,7 @@ final class DdlDecoder {
               .anyMatch(
                   column ->
                       column.getColumnId() == columnId
-                          && IndexEntries.findUnsupportedReason(column).isEmpty()),
+                          && IndexEntries.findUnsupportedReason(definition, column).isEmpty()),
           "indexed_column_ids has id=%d, which is no column that can be indexed",
           columnId);
     }

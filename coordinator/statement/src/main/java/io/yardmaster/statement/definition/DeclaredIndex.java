@@ -35,7 +35,7 @@ public record DeclaredIndex(
   }
 
   /** Returns why the clause can have no stored index, if there is a reason. */
-  public Optional<String> findUnsupportedReason() {
+  public Optional<String> findUnsupportedReason(TableDefinition table) {
     if (!SUPPORTED_KINDS.contains(kind)) {
       return Optional.of("USING %s is not supported".formatted(kind));
     }
@@ -44,7 +44,7 @@ public record DeclaredIndex(
     }
     return columns.size() > 1
         ? Optional.of("indexes of several columns are not supported")
-        : IndexEntries.findUnsupportedReason(columns.getFirst().getColumn());
+        : IndexEntries.findUnsupportedReason(table, columns.getFirst().getColumn());
   }
 
   private static DeclaredIndex decodeIndex(

@@ -57,13 +57,12 @@ public final class IndexStatements {
    * without those whose clauses are gone. Warns of each new clause that gets none.
    */
   public TableDefinition updateStoredIndexes(TableDefinition previous, TableDefinition definition) {
-
     List<DeclaredIndex> earlier = DeclaredIndex.listIndexes(previous, parser);
     List<DeclaredIndex> indexes = DeclaredIndex.listIndexes(definition, parser);
     Set<Integer> columnIds = new LinkedHashSet<>(definition.getIndexedColumnIdsList());
     columnIds.retainAll(
         indexes.stream()
-            .filter(index -> index.findUnsupportedReason().isEmpty())
+            .filter(index -> index.findUnsupportedReason(definition).isEmpty())
             .map(DeclaredIndex::getColumnId)
             .collect(Collectors.toSet()));
     SetMultimap<String, String> earlierShapes = HashMultimap.create();
@@ -71,7 +70,7 @@ public final class IndexStatements {
     for (DeclaredIndex index : indexes) {
       // Renaming or dropping a column changes a clause, but declares no new index.
       if (!earlierShapes.containsEntry(index.name(), describeShape(index, definition))) {
-        findRefusal(index, columnIds)
+        findRefusal(definition, index, columnIds)
             .ifPresentOrElse(
                 reason ->
                     context.addWarning(
@@ -116,7 +115,7 @@ public final class IndexStatements {
                     createError(
                         ErrorCode.INVALID_ARGUMENT, "Index '%s' does not exist", indexName));
     Set<Integer> columnIds = new LinkedHashSet<>(table.definition().getIndexedColumnIdsList());
-    Optional<String> refusal = findRefusal(index, columnIds);
+    Optional<String> refusal = findRefusal(table.definition(), index, columnIds);
     if (refusal.isPresent()) {
       context.addWarning("Index '%s' is not built: %s".formatted(index.name(), refusal.get()));
       return;
@@ -180,8 +179,8 @@ public final class IndexStatements {
     Errors.ignoreErrorsIf(true, () -> context.executeCommand(command), ErrorCode.CONFLICT);
   }
 
-  private Optional<String> findRefusal(DeclaredIndex index, Set<Integer> storedColumnIds) {
-    Optional<String> reason = index.findUnsupportedReason();
+  private Optional<String> findRefusal(TableDefinition table, DeclaredIndex index, Set<Integer> storedColumnIds) {
+    Optional<String> reason = index.findUnsupportedReason(table);
     if (reason.isPresent()) {
       return reason;
     }

@@ -112,7 +112,7 @@ final class IndexListings {
   }
 
   private String describeState(Table table, DeclaredIndex index) {
-    Optional<String> reason = index.findUnsupportedReason();
+    Optional<String> reason = index.findUnsupportedReason(table.definition());
     if (reason.isPresent()) {
       return "no effect: " + reason.get();
     }
