@@ -237,9 +237,12 @@ public final class GroupCommitter implements LoadCommitter {
       return loads;
     }
     boolean reachedRowsetLimit = failure.getCode() == ErrorCode.OVERLOADED;
+    // The next attempt leaves out a segment that has lost its majority.
+    boolean maySkipSegment =
+        failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE && running.getGroup().writesSegments();
     boolean retryable =
         failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
-            && (reachedRowsetLimit || !running.getGroup().isUniform());
+            && (reachedRowsetLimit || maySkipSegment || !running.getGroup().isUniform());
     return retryOrFailLoads(loads, retryable, failure);
   }
 

@@ -86,6 +86,10 @@ final class LoadGroup {
     return loads.stream().allMatch(queued -> queued.partitionIds().size() == partitionIds.size());
   }
 
+  boolean writesSegments() {
+    return getFirstLoad().partitionIds().size() > getFirstLoad().load().getPartitionIds().size();
+  }
+
   /** After a failure only loads with equal partitions share a group, which isolates its cause. */
   boolean acceptsLoad(QueuedLoad queued) {
     boolean retried = queued.failureCount() > 0 || getFirstLoad().failureCount() > 0;

@@ -33,16 +33,27 @@ final class CompanionTracker {
     this.isPrecommit = isPrecommit;
   }
 
-  /** Returns {@code chunk} as it must be written. */
-  Chunk addChunk(Chunk chunk) {
+  /** Returns {@code chunk} without the entries that cannot be written at present. */
+  Chunk removeUnwritableSegments(Chunk chunk) {
+    // The chunks of an index build have only entries, and so must fail without their segment.
+    if (!(chunk instanceof Chunk.Rows rows)
+        || rows.indexWrites().segments().isEmpty()
+        || rows.batches().isEmpty()) {
+      return chunk;
+    }
+    return new Chunk.Rows(
+        rows.sourceBatches(),
+        rows.batches(),
+        rows.effects(),
+        rows.indexWrites().retainSegments(id -> !isPrecommit && context.guard().isWritable(id)));
+  }
+
+  /** Call it for each chunk, exactly as it is written. */
+  void recordChunk(Chunk chunk) {
     if (!(chunk instanceof Chunk.Rows rows)) {
-      return chunk; // A delete predicate only leaves obsolete entries.
+      return; // A delete predicate only leaves obsolete entries.
     }
     IndexWrites writes = rows.indexWrites();
-    // The chunks of an index build have only entries, and so must fail without their segment.
-    if (!writes.segments().isEmpty() && !rows.batches().isEmpty()) {
-      writes = writes.retainSegments(id -> !isPrecommit && context.guard().isWritable(id));
-    }
     writes
         .segments()
         .forEach(
@@ -54,7 +65,6 @@ final class CompanionTracker {
         maintainedIds == null
             ? writes.maintainedIds()
             : Sets.intersection(maintainedIds, writes.maintainedIds()).immutableCopy();
-    return new Chunk.Rows(rows.sourceBatches(), rows.batches(), rows.effects(), writes);
   }
 
   /** Returns {@code partitionIds} without the segments that DROP INDEX has purged. */

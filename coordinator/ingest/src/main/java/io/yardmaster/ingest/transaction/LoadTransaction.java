@@ -201,12 +201,14 @@ public final class LoadTransaction {
 
   /** Completes when the chunk has been handed to the replicas' writer. */
   private CompletableFuture<Void> sendChunk(Chunk encoded, boolean last, long deadlineNanos) {
-    Chunk chunk = companions.addChunk(encoded);
-    return awaitReplicas(chunk.partitionIds(), deadlineNanos)
+    // A segment can be dropped or fail during each of the two waits.
+    Chunk awaited = companions.removeUnwritableSegments(encoded);
+    return awaitReplicas(awaited.partitionIds(), deadlineNanos)
         .thenCompose(
             _ -> {
+              Chunk chunk = companions.removeUnwritableSegments(awaited);
               context.guard().checkPartitions(chunk.partitionIds());
-              Runnable write = () -> startWrite(chunk, last, deadlineNanos);
+              Runnable write = () -> startWrite(companions.removeUnwritableSegments(chunk), last, deadlineNanos);
               return kind == Kind.GROUP
                   ? CompletableFuture.runAsync(write, Runnable::run)
                   : admitWrite(chunk, deadlineNanos, write);
@@ -240,6 +242,7 @@ public final class LoadTransaction {
   private void startWrite(Chunk chunk, boolean last, long deadlineNanos) {
     context.loop().checkThread();
     effects = effects.plus(chunk.effects());
+    companions.recordChunk(chunk);
     writeStartNanos = context.loop().nanoTime();
     writer.writeChunk(chunk, last, deadlineNanos);
     List<WrittenChunk> writtenChunks = chunk.splitByPartition(txnId, chunkCount, schema);
