@@ -94,7 +94,7 @@ The disk writes grow more than the entries' bytes explain. That was not investig
 
 ## Evidence
 
-Defects were injected one at a time. The simulator's rule `INDEX` compares the catalog with the requests that the nodes received; half of its 100 seeds have indexes.
+Defects were injected one at a time. The simulator's rule `INDEX` compares the catalog with the requests that the nodes received; it runs 30 seeds with indexes, and ran 50 for this table.
 `IndexDifferentialTest` compares answers with those of a whole scan after each of 40 random writes or DDL statements, for five tables.
 
 | Defect | Found by | In |
@@ -119,9 +119,9 @@ The first version sought keys in the complete partitions and scanned the others,
 
 ## Not done
 
-- The goal's full rate was not run. Neither was a segment of 250 million entries a bucket. No automated test covers the master's rule for replacing one; the simulator adds segments by command.
+- The goal's full rate was not run. Neither was a segment of 250 million entries a bucket.
 - A join on an indexed column uses the index only if its other input seeks. A scan inside a CTE that is read twice never does.
-- Entries are outside the memory budgets: up to about three times the bytes of a chunk in a load, and 256 KiB for each index that a query reads.
+- A stuck partition holds up the others of its table: see [the independent test](secondary-indexes-test.md).
 - One late load makes the job read its whole partition again. It could read only the rows of the missed versions, if the coordinators still have them.
 - A build reads one tablet at a time.
 - A partition that is never dropped keeps its segments, with the obsolete entries of all others.

@@ -1,11 +1,11 @@
 package io.yardmaster.cluster;
 
-import io.yardmaster.metadata.proto.TableDefinition;
 import com.google.common.hash.Hashing;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
 import java.util.Arrays;

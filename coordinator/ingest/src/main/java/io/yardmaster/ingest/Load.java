@@ -12,6 +12,7 @@ import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -408,6 +409,11 @@ public final class Load implements AutoCloseable {
     public boolean mayLookUpKeys() {
       return keyChecks.findNewKeyRule().isPresent()
           || !SumColumn.listColumns(converter.getSchema()).isEmpty();
+    }
+
+    @Override
+    public long estimateEntryBytes(long rowBytes) {
+      return IndexWrites.estimateBytes(converter.getSchema(), context.getImage(), rowBytes);
     }
 
     @Override

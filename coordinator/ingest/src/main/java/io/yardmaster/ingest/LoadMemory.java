@@ -67,6 +67,9 @@ public final class LoadMemory {
 
     boolean mayLookUpKeys();
 
+    /** Returns the memory for the index entries of {@code rowBytes} of its rows. */
+    long estimateEntryBytes(long rowBytes);
+
     /**
      * Writes the buffered rows if they exceed {@code maxKeptBytes}, and waits for all writes.
      * Returns the bytes that are still buffered.
@@ -369,6 +372,7 @@ public final class LoadMemory {
   private long estimateBytes(long rowBytes, long textBytes) {
     long encodedColumnCount = Math.min(columnCount * tabletCount, rowBytes / Long.BYTES);
     return estimateGroupedBytes(rowBytes)
+        + (rowHolder == null ? 0 : rowHolder.estimateEntryBytes(rowBytes))
         + decoderBytes
         + spareBytes
         + indexBytes

@@ -77,9 +77,9 @@ final class LoadMemoryPool {
    * Never waits: the coordinator that has forwarded the rows commits them itself after {@code
    * UNAVAILABLE}. It has also applied their user's fair share.
    */
-  Reservation reserveForwardedRows(long tableId, long rowBytes) {
+  Reservation reserveForwardedRows(long tableId, long rowBytes, long entryBytes) {
     Reservation reservation = new Reservation(budget, tables.getOwner(tableId));
-    long totalBytes = LoadMemory.estimateGroupedBytes(rowBytes);
+    long totalBytes = LoadMemory.estimateGroupedBytes(rowBytes) + entryBytes;
     Headroom headroom =
         totalBytes > LoadMemory.SMALL_LOAD_BYTES ? Headroom.LARGE_LOAD : Headroom.SMALL_LOAD;
     if (!reservation.tryGrowTo(totalBytes, getHeadroomBytes(headroom))) {

@@ -102,7 +102,7 @@ public final class LoadService {
         new LoadForwarder(
             context,
             localCommitter,
-            new ReservingCommitter(memoryPool, localCommitter),
+            new ReservingCommitter(context, memoryPool, localCommitter),
             memoryPool.getMaxGroupBytes());
     overloadedPartitions =
         new OverloadedPartitions(
@@ -112,7 +112,7 @@ public final class LoadService {
             lookup, overloadedPartitions, groupCommitter, directCommitter, precommitStore);
     secondPhaseCommitter =
         new SecondPhaseCommitter(
-            context, new ReservingCommitter(memoryPool, forwarder), this.random);
+            context, new ReservingCommitter(context, memoryPool, forwarder), this.random);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(

@@ -2,12 +2,15 @@ package io.yardmaster.ingest;
 
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import java.util.concurrent.CompletableFuture;
 
 /** Reserves memory for rows from a peer or from the journal, which belong to no {@link Load}. */
-record ReservingCommitter(LoadMemoryPool memoryPool, LoadCommitter delegate)
+record ReservingCommitter(
+    TransactionContext context, LoadMemoryPool memoryPool, LoadCommitter delegate)
     implements LoadCommitter {
 
   @Override
@@ -15,8 +18,12 @@ record ReservingCommitter(LoadMemoryPool memoryPool, LoadCommitter delegate)
     if (load.getPartitionIds().isEmpty()) {
       return delegate.commitLoad(load); // Whoever reads its logged rows reserves for them.
     }
+    long rowBytes = load.rows().byteCount();
     Reservation memory =
-        memoryPool.reserveForwardedRows(load.schema().tableId(), load.rows().byteCount());
+        memoryPool.reserveForwardedRows(
+            load.schema().tableId(),
+            rowBytes,
+            IndexWrites.estimateBytes(load.schema(), context.getImage(), rowBytes));
     return delegate.commitLoad(load).whenComplete((_, _) -> memory.release());
   }
 }

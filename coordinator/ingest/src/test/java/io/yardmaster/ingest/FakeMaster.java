@@ -1,6 +1,8 @@
 package io.yardmaster.ingest;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.cluster.proto.AdminRequest;
@@ -10,6 +12,8 @@ import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -24,6 +28,7 @@ import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.Companion;
 import io.yardmaster.metadata.proto.Distribution;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -83,6 +88,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   private final Map<String, LabelStatus> labels = new HashMap<>();
   private PSortedMap<Long, StorageNode> storageNodes = TreePMap.empty();
   private PSortedMap<Long, Partition> partitions = TreePMap.empty();
+  private Catalog catalog = MetadataImage.EMPTY.catalog();
   private long nextId = 1;
 
   FakeMaster(VirtualLoop loop, List<FakeNode> nodes) {
@@ -136,6 +142,38 @@ final class FakeMaster implements MasterClient, MetadataView {
     return new Table(tableId, DATABASE_ID, "t" + tableId, definition.build(), index);
   }
 
+  /** Makes {@code day} the key and indexes {@code id}. The segment is on other nodes than day 0. */
+  @CanIgnoreReturnValue
+  Partition createIndex(Table table) {
+    long companionId = nextId++;
+    List<Long> nodeIds = new ArrayList<>(storageNodes.keySet());
+    nodeIds.removeAll(partitions.get(table.getPartition("p0").id()).layout().listNodeIds());
+    Partition segment =
+        new Partition(
+            nextId++,
+            table.id(),
+            PartitionDefinition.newBuilder().setCompanionId(companionId).build(),
+            createLayout(1, nodeIds),
+            true,
+            1,
+            1,
+            PartitionStatistics.EMPTY);
+    partitions = partitions.plus(segment.id(), segment);
+    Companion.Builder index = Companion.newBuilder().setId(companionId).setIndexedColumnId(1);
+    index.addSegmentsBuilder().setPartitionId(segment.id());
+    catalog =
+        catalog.withTable(
+            table
+                .withDefinition(table.definition().toBuilder().setKeyColumnCount(1).build())
+                .withCompanions(List.of(index.build())));
+    return segment;
+  }
+
+  void dropIndex(Table table) {
+    partitions = partitions.minusAll(Maps.filterValues(partitions, Companions::isSegment).keySet());
+    catalog = catalog.withTable(table);
+  }
+
   /** Replaces the replica on {@code nodeId} of a partition's only tablet with a new one. */
   void replaceReplica(long partitionId, long nodeId) {
     Partition partition = partitions.get(partitionId);
@@ -169,7 +207,7 @@ final class FakeMaster implements MasterClient, MetadataView {
         1,
         empty.cluster(),
         storageNodes,
-        empty.catalog(),
+        catalog,
         empty.accounts(),
         partitions,
         empty.unfinishedTransactions(),

@@ -54,6 +54,11 @@ class LoadMemoryTest {
     }
 
     @Override
+    public long estimateEntryBytes(long rowBytes) {
+      return 0;
+    }
+
+    @Override
     public long flushRows(long maxKeptBytes) {
       isFlushed |= byteCount > maxKeptBytes;
       return isFlushed ? 0 : byteCount;

@@ -10,6 +10,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
@@ -209,7 +210,11 @@ public final class PrecommitStore implements LoadCommitter {
       LoggedRows rows,
       LongPredicate isPartitionSelected,
       LoadCommitter committer) {
-    Reservation reservation = memory.reserveRows(load.schema().tableId(), rows.getRowBytes());
+    Reservation reservation =
+        memory.reserveRows(
+            load.schema().tableId(),
+            rows.getRowBytes(),
+            IndexWrites.estimateBytes(load.schema(), context.getImage(), rows.getRowBytes()));
     return reader
         .readStream(rows)
         .thenComposeAsync(

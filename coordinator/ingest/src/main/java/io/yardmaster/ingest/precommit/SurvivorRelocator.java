@@ -119,7 +119,7 @@ final class SurvivorRelocator {
         writersByReplicationFactor.computeIfAbsent(
             partition.layout().getReplicationFactor(), _ -> new SharedLogWriter(context));
     Reservation reservation =
-        memory.reserveRows(partition.tableId(), SharedRedoLogs.sumBytes(rows));
+        memory.reserveRows(partition.tableId(), SharedRedoLogs.sumBytes(rows), /* entryBytes= */ 0);
     CompletableFuture<Void> released = new CompletableFuture<>();
     CompletableFuture<LoggedRows.Extent> copy = new CompletableFuture<>();
     return reader

@@ -1,6 +1,8 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -34,10 +36,16 @@ public final class IndexBackfill implements AutoCloseable {
   private final long partitionId;
   private final WriteSchema schema;
   private final RowBuffer buffer;
+  private final Reservation memory;
   private @Nullable LoadTransaction transaction;
 
   public IndexBackfill(
-      TransactionContext context, MetadataImage image, Companion index, Partition partition) {
+      TransactionContext context,
+      Budget budget,
+      MetadataImage image,
+      Companion index,
+      Partition partition) {
+    memory = new Reservation(budget);
     this.context = context;
     this.image = image;
     this.index = index;
@@ -60,9 +68,12 @@ public final class IndexBackfill implements AutoCloseable {
     return schema.columns();
   }
 
+  /** Throws {@code OVERLOADED} if the budget has no room for the rows and their entries. */
   public void appendRows(Batch rows) {
     buffer.appendRows(partitionId, rows);
-    if (buffer.getByteCount() >= CHUNK_BYTES) {
+    long rowBytes = buffer.getByteCount();
+    memory.growTo(rowBytes + IndexWrites.estimateBytes(schema, image, rowBytes));
+    if (rowBytes >= CHUNK_BYTES) {
       Chunk chunk = takeChunk();
       if (!chunk.partitionIds().isEmpty()) {
         callTransaction(open -> open.writeChunk(chunk, createDeadline()));
@@ -91,6 +102,7 @@ public final class IndexBackfill implements AutoCloseable {
   /** Aborts the transaction, unless its commit was sent. */
   @Override
   public void close() {
+    memory.release();
     LoadTransaction open = transaction;
     if (open != null) {
       context.loop().execute(() -> open.abort("a step of an index build failed"));

@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
 import io.yardmaster.cluster.IndexEntries;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.IndexFormat;
@@ -9,6 +10,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Companion;
 import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.DataType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +55,7 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
     }
     Set<Long> maintainedIds = new HashSet<>();
     Map<Long, SegmentWrite> segments = new TreeMap<>();
-    long remainingBytes =
-        MAX_ENTRY_BYTES_PER_ROW_BYTE * Math.max(rows.byteCount(), MIN_COUNTED_ROW_BYTES);
+    long remainingBytes = computeByteLimit(rows.byteCount());
     for (Companion index : table.companions()) {
       if (remainingBytes > 0) {
         Map<Long, SegmentWrite> added = encodeSegment(table, index, schema, rows, image);
@@ -64,6 +65,32 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
       }
     }
     return new IndexWrites(maintainedIds, segments);
+  }
+
+  /**
+   * Returns an upper bound on the memory for the entries of {@code rowBytes} of rows: the encoded
+   * ones of all indexes, and those of one index before their encoding.
+   */
+  public static long estimateBytes(WriteSchema schema, MetadataImage image, long rowBytes) {
+    Table table = image.catalog().tables().get(schema.tableId());
+    if (table == null || table.companions().isEmpty()) {
+      return 0;
+    }
+    long indexCount =
+        table.companions().stream().filter(index -> findValueIndex(schema, index) >= 0).count();
+    List<DataType> types = schema.getTypes();
+    List<DataType> keyTypes = types.subList(0, table.definition().getKeyColumnCount());
+    double entryToRowRatio =
+        (double) (IndexFormat.FIRST_KEY_COLUMN * Long.BYTES + sumFixedBytes(keyTypes))
+            / sumFixedBytes(types);
+    if (keyTypes.stream().anyMatch(Types::isString)) {
+      entryToRowRatio = Math.max(1, entryToRowRatio); // The key can be nearly all of a row.
+    }
+    long bytesPerIndex = (long) (entryToRowRatio * rowBytes);
+    return indexCount == 0
+        ? 0
+        : bytesPerIndex
+            + Math.min(indexCount * bytesPerIndex, computeByteLimit(rowBytes) + bytesPerIndex);
   }
 
   /** Returns the ids of the segments that a write with {@code schema} may add a version to. */
@@ -130,6 +157,15 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
           }
         });
     return new IndexWrites(retainedIds, retained);
+  }
+
+  /** No further index is maintained once the entries have this size. */
+  private static long computeByteLimit(long rowBytes) {
+    return MAX_ENTRY_BYTES_PER_ROW_BYTE * Math.max(rowBytes, MIN_COUNTED_ROW_BYTES);
+  }
+
+  private static long sumFixedBytes(List<DataType> types) {
+    return types.stream().mapToLong(RowBuffer::getFixedBytes).sum();
   }
 
   private static int findValueIndex(WriteSchema schema, Companion index) {

@@ -208,7 +208,8 @@ public final class LoadTransaction {
             _ -> {
               Chunk chunk = companions.removeUnwritableSegments(awaited);
               context.guard().checkPartitions(chunk.partitionIds());
-              Runnable write = () -> startWrite(companions.removeUnwritableSegments(chunk), last, deadlineNanos);
+              Runnable write =
+                  () -> startWrite(companions.removeUnwritableSegments(chunk), last, deadlineNanos);
               return kind == Kind.GROUP
                   ? CompletableFuture.runAsync(write, Runnable::run)
                   : admitWrite(chunk, deadlineNanos, write);

@@ -84,6 +84,11 @@ public final class RowBuffer {
     return rows;
   }
 
+  /** Returns the memory of one value, without the bytes of a string. */
+  static long getFixedBytes(DataType type) {
+    return Math.max(Long.BYTES, Types.getEncodedWidth(type));
+  }
+
   private Partition getPartition(long partitionId) {
     return partitions.computeIfAbsent(partitionId, _ -> new Partition());
   }
@@ -95,8 +100,7 @@ public final class RowBuffer {
     for (int index = 0; index < columns.length; index++) {
       Vector column = rows.getColumn(index);
       long neededBytes =
-          (long) Math.max(Long.BYTES, Types.getEncodedWidth(column.getType())) * column.size()
-              + column.sumStringLengths();
+          getFixedBytes(column.getType()) * column.size() + column.sumStringLengths();
       if (column.getRetainedBytes() > neededBytes + neededBytes / 2) {
         VectorBuilder copy = new VectorBuilder(column.getType(), column.size());
         copy.appendAll(column);

@@ -8,6 +8,7 @@ import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.admission.RequestControl;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -60,6 +61,7 @@ final class RunningQuery implements QueryResult {
   private final LookUpPlanner lookUps;
   private final KeyedSubplans keyedSubplans;
   private final IndexPlanner indexes;
+  private final Reservation entryMemory;
   private final PlanCost cost;
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
@@ -83,14 +85,15 @@ final class RunningQuery implements QueryResult {
             options.resultCacheEnabled() && !cost.isHeavy() ? services.resultCache() : null,
             image,
             services.pruner());
-
+    this.entryMemory = new Reservation(admission.getMemory(MemoryShare.QUERIES));
     this.indexes =
         new IndexPlanner(
             image,
             services.pruner(),
             services.lookUpHistory(),
             options.resultCacheEnabled() && services.resultCache() != null,
-            this::tryReadEntries);
+            this::tryReadEntries,
+            entryMemory);
     this.lookUps = new LookUpPlanner(image, services.lookUpHistory(), indexes, this::tryReadInput);
     this.lookUpInputs = new LookUpInputs(services.distributionLimits().maxBroadcastBytes());
   }
@@ -143,6 +146,7 @@ final class RunningQuery implements QueryResult {
     if (expressionPermit != null) {
       expressionPermit.close();
     }
+    entryMemory.release();
     permit.release();
   }
 

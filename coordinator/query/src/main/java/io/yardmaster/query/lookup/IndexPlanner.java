@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -46,8 +47,11 @@ public final class IndexPlanner {
   /** A more frequent value is scanned for. Reading this many entries takes about a millisecond. */
   private static final int MAX_ENTRY_COUNT = 4096;
 
-  /** Keys can be long strings. The budget of a query does not count the entries. */
+  /** Keys can be long strings. */
   private static final long MAX_ENTRY_BYTES = 256 << 10;
+
+  /** An entry is copied into a batch, and its key becomes a constant of the plan. */
+  private static final int MEMORY_BYTES_PER_ENTRY_BYTE = 4;
 
   /** Each is a stage of its own. */
   private static final int MAX_KEYED_SCAN_COUNT = 64;
@@ -69,14 +73,19 @@ public final class IndexPlanner {
   private final LookUpHistory history;
   private final boolean hasResultCache;
   private final EntryReader reader;
+  private final Reservation memory;
   private final List<Supplier<String>> descriptions = new ArrayList<>();
+  private long retainedBytes;
 
+  /** {@code memory} gets the entries. The caller releases it once the plan is no longer used. */
   public IndexPlanner(
       MetadataImage image,
       ScanPruner pruner,
       LookUpHistory history,
       boolean hasResultCache,
-      EntryReader reader) {
+      EntryReader reader,
+      Reservation memory) {
+    this.memory = memory;
     this.image = image;
     this.pruner = pruner;
     this.history = history;
@@ -94,11 +103,12 @@ public final class IndexPlanner {
               .limit(1)
               .map(
                   seek ->
-                      "IndexSeek in %s, for %d of %d partitions, if the rows are few"
+                      "IndexSeek in %s, for %d of %d partitions, segments=%d, if the rows are few"
                           .formatted(
                               seek.describeTarget(),
                               seek.listIndexedIds().size(),
-                              seek.partitions().size()))
+                              seek.partitions().size(),
+                              seek.index().getSegmentsCount()))
               .toList();
       default ->
           plan.getInputs().stream()
@@ -159,19 +169,22 @@ public final class IndexPlanner {
       if (descriptions.size() == MAX_READ_COUNT || !history.tryBeginAttempt(shape)) {
         continue;
       }
+      long earlierBytes = retainedBytes;
       Map<Long, SmallInput> entries = tryReadEntries(seek);
       LogicalPlan narrowed = entries == null ? null : tryNarrowScan(seek, entries, mayBeCached);
       if (narrowed != null) {
         history.recordSuccess(shape);
         return narrowed;
       }
+      retainedBytes = earlierBytes;
+      memory.shrinkTo(retainedBytes);
       history.recordFailure(shape);
       descriptions.add(() -> "IndexSeek in %s: not used".formatted(seek.describeTarget()));
     }
     return scan;
   }
 
-  /** Returns the entries by partition id, or null if they are too many. */
+  /** Returns the entries by partition id, or null if they are too many or memory is short. */
   private @Nullable Map<Long, SmallInput> tryReadEntries(IndexSeek seek) {
     TabletReader.Request request = seek.createRequest(image, MAX_ENTRY_COUNT + 1);
     List<DataType> types = List.copyOf(Lists.transform(request.columns(), Column::getType));
@@ -181,8 +194,12 @@ public final class IndexPlanner {
     Predicate<Batch> collector =
         batch -> {
           entryCount[0] += batch.getRowCount();
-          byteCount[0] += BatchCodec.getEncodedSize(batch);
-          if (entryCount[0] > MAX_ENTRY_COUNT || byteCount[0] > MAX_ENTRY_BYTES) {
+          long batchBytes = BatchCodec.getEncodedSize(batch);
+          byteCount[0] += batchBytes;
+          retainedBytes += MEMORY_BYTES_PER_ENTRY_BYTE * batchBytes;
+          if (entryCount[0] > MAX_ENTRY_COUNT
+              || byteCount[0] > MAX_ENTRY_BYTES
+              || !memory.tryGrowTo(retainedBytes, /* headroomBytes= */ 0)) {
             return false;
           }
           Vector partitionIds = batch.getColumn(IndexFormat.PARTITION_COLUMN);

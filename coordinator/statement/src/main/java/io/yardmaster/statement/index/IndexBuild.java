@@ -2,6 +2,7 @@ package io.yardmaster.statement.index;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -222,7 +223,9 @@ public final class IndexBuild implements JobKind {
 
     private void writeEntries() {
       RequestControl control = new RequestControl(admission, USER, STEP_TIMEOUT);
-      try (IndexBackfill backfill = new IndexBackfill(transactions, image, index, partition)) {
+      try (IndexBackfill backfill =
+          new IndexBackfill(
+              transactions, admission.getMemory(MemoryShare.LOADS), image, index, partition)) {
         for (int bucket = state.getNextBucket(); bucket < endBucket; bucket++) {
           // Nodes keep an old version only for minutes, and any later one serves too.
           MetadataImage newest = transactions.getImage();

@@ -179,7 +179,8 @@ public final class IndexStatements {
     Errors.ignoreErrorsIf(true, () -> context.executeCommand(command), ErrorCode.CONFLICT);
   }
 
-  private Optional<String> findRefusal(TableDefinition table, DeclaredIndex index, Set<Integer> storedColumnIds) {
+  private Optional<String> findRefusal(
+      TableDefinition table, DeclaredIndex index, Set<Integer> storedColumnIds) {
     Optional<String> reason = index.findUnsupportedReason(table);
     if (reason.isPresent()) {
       return reason;

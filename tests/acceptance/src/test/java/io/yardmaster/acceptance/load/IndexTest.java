@@ -146,6 +146,53 @@ class IndexTest {
   }
 
   @Test
+  void findsTheSequenceValueThatAPartialUpdateOfADeletedRowKeeps() {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, n INT, version BIGINT) UNIQUE KEY (id) PROPERTIES ('function_column.sequence_col' = 'version')");
+    database.loadRows("t", "1,1,50");
+    database.executeSql("DELETE FROM $db.t WHERE n = 1");
+    database.executeSql("CREATE INDEX i ON $db.t (version)");
+    String building = "SHOW INDEX FROM $db.t WHERE Comment LIKE 'incomplete%'";
+    Polling.requireWithin(
+        Duration.ofMinutes(2), building, () -> database.executeSql(building).isEmpty());
+
+    database.loadRows("t", "1,2", "partial_columns:true", "columns:id,n");
+
+    assertThat(database.executeSql("SELECT n FROM $db.t WHERE version = 50"))
+        .containsExactly("[2]");
+  }
+
+  @Test
+  void tableWithoutKeyColumnsStoresNoIndex() {
+    database.executeSql("CREATE TABLE $db.t (ratio DOUBLE, code INT, INDEX i (code))");
+
+    assertThat(database.executeSql("SHOW INDEX FROM $db.t").toString())
+        .contains("no effect: the table has no key columns");
+  }
+
+  @Test
+  void continuesInANewSegmentAndFreesTheOldOneWithItsLastPartition() {
+    database.executeSql(
+        """
+        CREATE TABLE $db.t (id BIGINT, day INT NOT NULL, code VARCHAR(20), INDEX i (code)) DUPLICATE KEY (id, day)
+        PARTITION BY LIST (day) (PARTITION a VALUES IN (0), PARTITION b VALUES IN (1), PARTITION c VALUES IN (2))
+        DISTRIBUTED BY HASH (id) BUCKETS 2
+        """);
+    database.loadRows(
+        "t", IntStream.range(0, 1_000_000).mapToObj(id -> id + ",0,old").collect(joining("\n")));
+    database.loadRows("t", "1,1,c1");
+
+    database.executeSql("TRUNCATE TABLE $db.t PARTITION (a) FORCE");
+    Polling.requireWithin(Duration.ofMinutes(2), "a second segment", () -> countSegments() == 2);
+    database.loadRows("t", "2,1,c2\n3,2,c3");
+
+    assertFindsByKey(1, 2, 3);
+    database.executeSql("TRUNCATE TABLE $db.t PARTITION (b) FORCE");
+    assertThat(countSegments()).isOne();
+    assertFindsByKey(3);
+  }
+
+  @Test
   void overwriteThatRejectsLoadsWritesItsOwnEntries() {
     database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
 
@@ -243,6 +290,11 @@ class IndexTest {
           .containsExactly("[" + id + "]");
       assertThat(explainRun(condition)).contains("1 by key");
     }
+  }
+
+  private int countSegments() {
+    String plan = database.executeSql("EXPLAIN SELECT id FROM $db.t WHERE code = 'c3'").toString();
+    return Integer.parseInt(plan.replaceFirst("(?s).*segments=(\\d+).*", "$1"));
   }
 
   private String explainRun(String condition) {
