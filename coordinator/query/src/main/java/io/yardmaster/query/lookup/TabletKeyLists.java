@@ -19,6 +19,7 @@ import io.yardmaster.query.dispatch.NodeScan;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.TabletScan;
 import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanNodes;
 import io.yardmaster.query.pruning.KeySeeks;
 import io.yardmaster.query.pruning.PartitionScan;
@@ -56,6 +57,11 @@ public final class TabletKeyLists {
 
   /** Each scan of a plan repeats the columns and the other conjuncts, which may be long lists. */
   private static final int MAX_ADDED_PLAN_BYTES = 512 << 10;
+
+  /**
+   * A node compiles those conjuncts for each scan, and charges them to no limit (ERRATA.md, Q5).
+   */
+  private static final long MAX_ADDED_NODE_MEMORY_BYTES = 4 << 20;
 
   private final FragmentTemplate template;
   private final PhysicalPlan.TableScan scan;
@@ -153,18 +159,29 @@ public final class TabletKeyLists {
       PartitionScan first = partitions.getFirst();
       return template.createScanStage(List.of(first.withBuckets(first.buckets().subList(0, 1))));
     }
+    int maxScanCount = computeMaxScanCount();
     return new Stage(
         selected,
         List.of(),
         Output.getDefaultInstance(),
-        (tablets, _) -> createPlan(tablets, listsByPartitionId));
+        (tablets, _) -> createPlan(tablets, listsByPartitionId, maxScanCount));
+  }
+
+  private int computeMaxScanCount() {
+    List<Expr> otherConjuncts = new ArrayList<>(conjuncts);
+    otherConjuncts.remove(list);
+    long bytesPerScan =
+        PlanCost.estimateRetainedBytes(otherConjuncts, scan.scan().columns().size());
+    return (int) (1 + MAX_ADDED_NODE_MEMORY_BYTES / Math.max(1, bytesPerScan));
   }
 
   /**
    * Replaces the template's first node, its scan, with a union of one scan for each list, unless
-   * that adds more than {@link #MAX_ADDED_PLAN_BYTES}.
+   * that takes more than {@code maxScanCount} scans or adds more than {@link
+   * #MAX_ADDED_PLAN_BYTES}.
    */
-  private Plan createPlan(NodeScan node, Map<Long, Int2ObjectMap<IntList>> listsByPartitionId) {
+  private Plan createPlan(
+      NodeScan node, Map<Long, Int2ObjectMap<IntList>> listsByPartitionId, int maxScanCount) {
     Map<IntList, List<TabletScan>> tabletsByList = new LinkedHashMap<>();
     for (TabletScan tablet : node.tablets()) {
       IntList indexes =
@@ -182,7 +199,7 @@ public final class TabletKeyLists {
         PlanNode.Scan partScan =
             encodeScan(part).setReplicasIndex(plan.getScanReplicasCount()).build();
         addedBytes += partScan.getSerializedSize();
-        if (addedBytes > MAX_ADDED_PLAN_BYTES) {
+        if (addedBytes > MAX_ADDED_PLAN_BYTES || plan.getNodesCount() == maxScanCount) {
           return template.createPlan(node, List.of());
         }
         union.addInputs(plan.getNodesCount());

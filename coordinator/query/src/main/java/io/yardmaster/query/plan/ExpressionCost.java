@@ -85,6 +85,10 @@ final class ExpressionCost {
     return batchBytes + patternBytes;
   }
 
+  long getPatternBytes() {
+    return patternBytes;
+  }
+
   /** Returns the bytes that string functions may copy or compare for one row. */
   long getStepsPerRow() {
     return stepsPerRow;

@@ -86,11 +86,22 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
 
   /** Estimates an expression outside a plan, over {@code columnCount} columns like stored ones. */
   public static PlanCost estimate(Expr expression, int columnCount) {
+    ExpressionCost cost = estimateExpressions(List.of(expression), columnCount);
+    return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow(), cost.getNodeCount());
+  }
+
+  /**
+   * Returns the memory that a node keeps for one copy of a scan's conjuncts until its plan ends.
+   */
+  public static long estimateRetainedBytes(List<Expr> conjuncts, int columnCount) {
+    ExpressionCost cost = estimateExpressions(conjuncts, columnCount);
+    return BYTES_PER_NODE * cost.getNodeCount() + cost.getPatternBytes();
+  }
+
+  private static ExpressionCost estimateExpressions(List<Expr> expressions, int columnCount) {
     long[] lengths = new long[columnCount];
     Arrays.fill(lengths, STORED_STRING_BYTES);
-    ExpressionCost cost =
-        DeepRecursion.runPass(() -> new ExpressionCost(List.of(expression), lengths));
-    return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow(), cost.getNodeCount());
+    return DeepRecursion.runPass(() -> new ExpressionCost(expressions, lengths));
   }
 
   /** The cost of an operator and its inputs. */

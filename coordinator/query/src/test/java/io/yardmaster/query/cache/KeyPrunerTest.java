@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -84,25 +85,40 @@ class KeyPrunerTest {
 
   @Test
   void doesNotRepeatALongPredicateForEachTablet() {
+    assertOneScanPerFragment(createMembership(ID, LongStream.range(0, 10_000)));
+  }
+
+  @Test
+  void doesNotRepeatALongStringForEachTablet() {
+    assertOneScanPerFragment(compareIdAsString("not_equal", "x".repeat(50_000)));
+  }
+
+  /** A node keeps the compiled patterns of all scans until their fragment ends. */
+  @Test
+  void doesNotRepeatALargePatternForEachTablet() {
+    assertOneScanPerFragment(compareIdAsString("regexp_like", "1|x.{900}"));
+  }
+
+  private static Expr compareIdAsString(String function, String operand) {
+    Expr text = new Expr.Call("cast", Types.STRING, List.of(Plans.createColumn(ID)));
+    return Plans.createCall(function, text, new Expr.Constant(Types.STRING, operand));
+  }
+
+  private void assertOneScanPerFragment(Expr otherConjunct) {
     Table keyed =
         warehouse.createTable(
             "keyed", List.of(), TestWarehouse.createRanges(List.of()), List.of(DAY), 256);
     warehouse.loadRandomRows(keyed, 50, new Random(1));
     LogicalPlan plan =
-        Plans.scanTable(
-            keyed,
-            Plans.createCall(
-                "and",
-                createMembership(DAY, LongStream.range(0, 2000)),
-                createMembership(ID, LongStream.range(0, 10_000))));
+        Plans.scanTable(keyed, createMembership(DAY, LongStream.range(0, 2000)), otherConjunct);
 
     assertThat(fixture.runQuery(plan))
         .isNotEmpty()
         .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
     assertThat(fixture.nodes.takeExecuteRequests())
         .isNotEmpty()
-        .extracting(request -> request.getSerializedSize())
-        .allMatch(byteCount -> byteCount < 1 << 20);
+        .extracting(request -> request.getExecuteFragment().getPlan().getScanReplicasCount())
+        .containsOnly(1);
   }
 
   @Test
