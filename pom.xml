@@ -306,6 +306,12 @@
         <artifactId>simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <dependency>
+        <!-- Also replaces Kafka's older version, on the class path of its tests. -->
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-6</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -3,6 +3,7 @@ package io.yardmaster.metadata;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,6 +44,18 @@ public final class SharedRedoLogs {
                     findPartition(image, extent)
                         .filter(partition -> partition.visibleVersion() >= extent.getVersion())
                         .isPresent());
+  }
+
+  /** Returns the txn_ids of the pre-commits that have an extent in {@code partitionId}. */
+  public static List<Long> listPrecommitIds(MetadataImage image, long partitionId) {
+    return image.unfinishedTransactions().values().stream()
+        .filter(
+            precommit ->
+                precommit.getLoggedRows().getExtentsList().stream()
+                    .flatMap(extent -> findRedoLog(image.cluster(), extent).stream())
+                    .anyMatch(redoLog -> redoLog.getPartitionId() == partitionId))
+        .map(precommit -> precommit.getStatus().getTxnId())
+        .toList();
   }
 
   /** Its writer is gone, so it is sealed. An import counts its references. */

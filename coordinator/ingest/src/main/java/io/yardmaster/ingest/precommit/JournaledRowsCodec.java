@@ -67,7 +67,8 @@ public final class JournaledRowsCodec {
         /* hasConcurrentArrivals= */ false);
   }
 
-  private static JournaledRows parseRows(UnfinishedTransaction precommit) {
+  /** The result has no batches if the rows are logged. */
+  public static JournaledRows parseRows(UnfinishedTransaction precommit) {
     try {
       return JournaledRows.parseFrom(precommit.getRows());
     } catch (InvalidProtocolBufferException e) {

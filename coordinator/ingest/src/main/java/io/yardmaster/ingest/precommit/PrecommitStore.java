@@ -2,6 +2,7 @@ package io.yardmaster.ingest.precommit;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.ErrorCode;
@@ -50,6 +51,9 @@ public final class PrecommitStore implements LoadCommitter {
   /** Parts grow with the load, which bounds its extents. */
   private static final int LOGGED_BYTES_PER_PART_BYTE = 16;
 
+  /** A second phase must be able to reserve several copies of all its rows at once. */
+  private static final int BUDGET_BYTES_PER_LOGGED_BYTE = 32;
+
   /** A manifest has it as a JSON number, which must stay exact. */
   private static final long MAX_STREAM_ID = 1L << 53;
 
@@ -75,13 +79,14 @@ public final class PrecommitStore implements LoadCommitter {
       RowMemory memory,
       long maxBufferBytes,
       RandomGenerator random) {
+    RowStreamCodec.loadLibrary();
     this.context = context;
     this.stagingCommitter = stagingCommitter;
     this.memory = memory;
     this.random = random;
     Settings settings = context.cluster().settings();
     maxJournaledBytes = settings.get(IngestSettings.MAX_JOURNALED_LOAD_BYTES);
-    maxLoggedBytes = Math.min(maxBufferBytes, settings.get(IngestSettings.MAX_LOGGED_LOAD_BYTES));
+    maxLoggedBytes = Longs.min(maxBufferBytes, cacheBudget.getLimit() / BUDGET_BYTES_PER_LOGGED_BYTE, settings.get(IngestSettings.MAX_LOGGED_LOAD_BYTES));
     cache = new RowStreamCache(context, cacheBudget);
     reader = new RowStreamReader(context, cache, random);
     new SurvivorRelocator(context, reader, memory).scheduleRound();

@@ -3,6 +3,8 @@ package io.yardmaster.ingest.precommit;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -10,6 +12,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.JournaledRows;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,11 +21,20 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** The stream of {@code LoggedRows}, which is part of the stored format. */
-final class RowStreamCodec {
+public final class RowStreamCodec {
 
   private static final int COMPRESSION_LEVEL = 1;
 
   private RowStreamCodec() {}
+
+  /**
+   * Unpacks the native library where RocksDB unpacks its own, so that one directory has to be
+   * writable and executable. A later failure would persist until the process ends.
+   */
+  public static void loadLibrary() {
+    String directory = System.getenv("ROCKSDB_SHAREDLIB_DIR");
+    Native.load(Strings.isNullOrEmpty(directory) ? null : new File(directory));
+  }
 
   /** Returns the next part of a stream. */
   static ByteString encodePart(PartitionedRows rows) {
@@ -43,6 +55,17 @@ final class RowStreamCodec {
       WriteSchema schema,
       LongPredicate isPartitionSelected,
       Consumer<PartitionedRows> consumer) {
+    parseParts(
+        stream,
+        part ->
+            consumer.accept(
+                PartitionedRows.decode(
+                    schema,
+                    Maps.filterKeys(part.getBatchesByPartitionIdMap(), isPartitionSelected::test))));
+  }
+
+  /** Passes on the parts of {@code stream} in order. They have only batches. */
+  public static void parseParts(ByteString stream, Consumer<JournaledRows> consumer) {
     byte[] bytes = stream.toByteArray();
     try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
       for (int offset = 0; offset < bytes.length; ) {
@@ -53,12 +76,7 @@ final class RowStreamCodec {
         offset += frameBytes;
         CodedInputStream input = UnsafeByteOperations.unsafeWrap(message).newCodedInput();
         input.enableAliasing(true);
-        consumer.accept(
-            PartitionedRows.decode(
-                schema,
-                Maps.filterKeys(
-                    JournaledRows.parseFrom(input).getBatchesByPartitionIdMap(),
-                    isPartitionSelected::test)));
+        consumer.accept(JournaledRows.parseFrom(input));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot parse the logged rows of a pre-commit", e);

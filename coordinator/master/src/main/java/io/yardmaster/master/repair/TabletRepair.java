@@ -17,6 +17,7 @@ import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
@@ -495,15 +496,20 @@ final class TabletRepair {
       masterContext.clearAlert(alertKey);
     } else if (state.hasLostData()) {
       Partition partition = state.partition();
+      List<Long> txnIds = SharedRedoLogs.listPrecommitIds(masterContext.getImage(), partition.id());
+      String remedy =
+          txnIds.isEmpty()
+              ? "truncate the partition and load it again"
+              : "abort the transactions with txnIds=%s and load their rows again".formatted(txnIds);
       masterContext.raiseAlert(
           alertKey,
           image -> image.partitions().containsKey(key.partitionId()),
-          "No replica of tabletId=%d in partition '%s' of table '%s' has visibleVersion=%d. Restore a node's disk, or truncate the partition and load it again"
+          "No replica of tabletId=%d in partition '%s' of table '%s' has visibleVersion=%d. Restore a node's disk, or %s"
               .formatted(
                   state.tablet().id(),
                   partition.definition().getName(),
                   masterContext.getImage().getTableOf(partition).name(),
-                  partition.getVisibleTabletVersion(key.bucket())));
+                  partition.getVisibleTabletVersion(key.bucket()), remedy));
     }
   }
 }
