@@ -56,3 +56,16 @@ The reruns shared an 8-core VM, at load averages of up to 62.
 | `quotients.test` | It follows [RB5](bugs/rb5.md). It also asserts that one quotient equals 0.66667 and is less than 0.6666668, so such comparisons are not transitive. |
 | Expected failures that were removed or narrowed | Each fixed case has a regular test. |
 | `AwaitedAdoptionTest` | Stricter than the tester's script, but **only with `bootstrap_for_adoption`**. It does not cover [RUNBOOK-6](bugs/runbook-6.md) with default settings. |
+
+## Shared redo logs
+
+Several tests set `max_logged_load_bytes`, so that their loads stay staged. An independent tester (a model) [checked them](shared-precommits-test.md).
+
+| Change | Verdict |
+|---|---|
+| `ReplicaAuditTest`, `ConsistencyCheckTest`, `LostRowsTest`, `TabletCounterRecoveryTest`, `UngroupedRateLimitTest`, `RepairFixture`, `ShortScenariosTest` | As strict. They need a staged rowset as a means, or test staging itself. |
+| `ScriptedFixture`, and so `PrecommitRedoLogTest` | As strict, but the default path **lacked** the loss of all disks, a lagging log replica, a single remaining copy and a loss before the publication. `LoggedPrecommitDurabilityTest` has them, and found a wrong alert. |
+| `JournaledPrecommitExportTest` | As strict. A logged load that commits after the export was **untested**, and loaded twice. That case and repair after a recovery are added. |
+| `OutdatedJournalTest` | As strict; it now has a logged case too. |
+| `LoadedCluster.start()` | **Weaker:** five classes of fault scenarios no longer ran with the default. The setting has moved to the one that needs it. |
+| `disks`, `finalization` and `monitoring` of the promise check | As strict for staged loads. `disks` has **no logged case**; `PrecommitRepairTest` covers that on real nodes. |

@@ -50,8 +50,7 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   static LoadedCluster start() {
-    return start(
-        TestCluster.builder().putCoordinatorSetting("max_logged_load_bytes", "0").setNodeCount(4));
+    return start(TestCluster.builder().setNodeCount(4));
   }
 
   static LoadedCluster start(TestCluster.Builder builder) {

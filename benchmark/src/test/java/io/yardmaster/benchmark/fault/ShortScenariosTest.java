@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
 import io.yardmaster.testing.fault.Fault;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,12 @@ class ShortScenariosTest {
 
   @BeforeAll
   static void startCluster() {
-    loaded = LoadedCluster.start();
+    // Some scenarios need a staged pre-commit, which commits while the nodes are unreachable.
+    loaded =
+        LoadedCluster.start(
+            TestCluster.builder()
+                .putCoordinatorSetting("max_logged_load_bytes", "0")
+                .setNodeCount(4));
   }
 
   @AfterEach

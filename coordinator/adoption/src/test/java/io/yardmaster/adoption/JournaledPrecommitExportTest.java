@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -181,24 +184,102 @@ class JournaledPrecommitExportTest {
     assertThat(fixture.queryRows("events")).hasSize(LOGGED_ROW_COUNT);
   }
 
-  private long logPrecommit(String label) {
-    return precommitRow(label, formatRows(LOGGED_ROW_COUNT));
+  @Test
+  void repeatedCommitsAfterRecoveryLoadEachLoggedPrecommitOnce() {
+    long pendingId = precommitRow("pending", formatRows(LOGGED_ROW_COUNT, "2"));
+    long committedId = precommitRow("committed", formatRows(LOGGED_ROW_COUNT, "\\N"));
+    Path manifestFile = exportAndLoseJournal(() -> finishLoad(committedId, "commit"));
+    String command = "adopt run --recover --manifest " + manifestFile;
+
+    ProgramResult refusal = fixture.runCommand(command);
+    fixture.runCommand(command + " --accept AMBIGUOUS_TRANSACTION").requireSuccess();
+
+    assertThat(fixture.getClient().fetchLoadState("freight", "pending")).isEqualTo("PRECOMMITTED");
+    assertThat(finishLoad(committedId, "commit")).isEqualTo("VISIBLE");
+    assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
+    assertThat(
+            fixture
+                .getClient()
+                .executeSql("SELECT count(*) AS n FROM freight.events GROUP BY amount"))
+        .extracting(row -> Integer.parseInt(row.get("n")))
+        .containsExactly(LOGGED_ROW_COUNT, LOGGED_ROW_COUNT);
+    assertRefused(
+        refusal,
+        "label=pending may have committed after the export. No sampled row",
+        "label=committed may have committed after the export. Each of 16 sampled rows");
   }
 
-  private static String formatRows(int rowCount) {
+  @Test
+  void recoveryKeepsPrecommitsWhoseRowsEqualThoseOfOtherLoads() {
+    String earlierRows = formatRows(LOGGED_ROW_COUNT, "2");
+    finishLoad(precommitRow("earlier", earlierRows), "commit");
+    precommitRow("equal-to-earlier", earlierRows);
+    String sharedRows = formatRows(100, "3");
+    precommitRow("equal-to-later", sharedRows);
+    long laterId = precommitRow("later", sharedRows);
+    Path manifestFile = exportAndLoseJournal(() -> finishLoad(laterId, "commit"));
+
+    fixture
+        .runCommand("adopt run --recover --accept AMBIGUOUS_TRANSACTION --manifest " + manifestFile)
+        .requireSuccess();
+
+    assertThat(Stream.of("equal-to-earlier", "equal-to-later"))
+        .extracting(label -> fixture.getClient().fetchLoadState("freight", label))
+        .containsOnly("PRECOMMITTED");
+  }
+
+  @Test
+  @Tag("long")
+  void repairKeepsRecoveredLoggedPrecommit() {
+    long txnId = logPrecommit("pending");
+    Path manifestFile = exportAndLoseJournal();
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    for (Member node : fixture.cluster.getNodes()) {
+      fixture.testCluster.destroyDisk(node);
+      fixture.cluster.startMember(node);
+      Polling.requireWithin(
+          CutOverFixture.TIMEOUT, "a copy of the redo log", () -> hasRedoLogRows(node));
+    }
+
+    assertThat(finishLoad(txnId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events")).hasSize(LOGGED_ROW_COUNT).doesNotHaveDuplicates();
+  }
+
+  private static boolean hasRedoLogRows(Member node) {
+    try (NodeProbe probe = new NodeProbe(node)) {
+      return probe.fetchReplicas().getGetReplicas().getReplicasList().stream()
+          .anyMatch(
+              replica ->
+                  replica.getTableId() == PrecommitRedoLogs.TABLE_ID && replica.getRowCount() > 0);
+    } catch (IOException e) {
+      return false; // The node is still starting.
+    }
+  }
+
+  private long logPrecommit(String label) {
+    return precommitRow(label, formatRows(LOGGED_ROW_COUNT, "1"));
+  }
+
+  private static String formatRows(int rowCount, String amount) {
     return IntStream.range(0, rowCount)
-        .mapToObj("0\t%d\t1"::formatted)
+        .mapToObj(parcel -> "0\t%d\t%s".formatted(parcel, amount))
         .collect(Collectors.joining("\n"));
   }
 
   private long stagePrecommit() {
-    return precommitRow("staged", formatRows(20_000));
+    return precommitRow("staged", formatRows(20_000, "1"));
   }
 
   /** Returns the manifest, with which the nodes are fenced. */
   private Path exportAndLoseJournal() {
+    return exportAndLoseJournal(() -> {});
+  }
+
+  private Path exportAndLoseJournal(Runnable afterExport) {
     Path manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    afterExport.run();
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
     return manifestFile;

@@ -224,7 +224,11 @@ public final class AdoptionPlanner {
     }
     new LaterChangeCheck(tier, manifest.catalog(), defaultZone, findings)
         .checkPartitions(partitions);
-    return new VersionRecovery(target, reachedNodeIds, unreachedNodeCount, findings).recoverState();
+    return new JournaledPrecommitRecovery(tier, redoLogs, manifest.cluster(), findings)
+        .decidePrecommits(
+            target,
+            new VersionRecovery(target, reachedNodeIds, unreachedNodeCount, findings)
+                .recoverState());
   }
 
   private void reportLostRedoLog(TransactionStatus status) {

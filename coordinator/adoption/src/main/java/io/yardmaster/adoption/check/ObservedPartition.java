@@ -8,6 +8,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.RowsetInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,6 +103,21 @@ public record ObservedPartition(
                 counter
                     .streamNewRowsets()
                     .anyMatch(rowset -> rowset.getEndVersion() > counter.committedVersion()));
+  }
+
+  /** Counts the rows of the rowsets that end above the committed versions, on one replica each. */
+  long countMaxLaterRows() {
+    return streamBuckets()
+        .mapToLong(
+            bucket ->
+                findNewestReplica(bucket).stream()
+                    .flatMap(replica -> replica.info().getRowsetsList().stream())
+                    .filter(
+                        rowset ->
+                            rowset.getEndVersion() > partition.getCommittedTabletVersion(bucket))
+                    .mapToLong(RowsetInfo::getRowCount)
+                    .sum())
+        .sum();
   }
 
   /** Returns whether some tablet has a committed version that no replica can scan yet. */

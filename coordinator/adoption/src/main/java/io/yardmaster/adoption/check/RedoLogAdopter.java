@@ -3,6 +3,8 @@ package io.yardmaster.adoption.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -13,6 +15,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -56,6 +59,19 @@ record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
             extent ->
                 extent.getVersion()
                     <= findVersion(SharedRedoLogs.findRedoLog(cluster, extent).orElseThrow()));
+  }
+
+  /** Reads the stream of a transaction that has passed {@link #hasLoggedRows}. */
+  ByteString readStream(StorageTier tier, LoggedRows rows, ClusterState cluster) {
+    ByteString stream = ByteString.EMPTY;
+    for (LoggedRows.Extent extent : rows.getExtentsList()) {
+      long partitionId = SharedRedoLogs.findRedoLog(cluster, extent).orElseThrow().getPartitionId();
+      stream =
+          stream.concat(
+              new RedoLogScanner(tier, findNewestCopy(partitionId).orElseThrow())
+                  .readBytes(rows.getStreamId(), stream.size(), extent.getByteCount()));
+    }
+    return stream;
   }
 
   /** Returns one copy of each redo log on the nodes. */

@@ -3,20 +3,14 @@ package io.yardmaster.adoption.check;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.metadata.StreamAssembler;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.ReplicaInfo;
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -26,8 +20,6 @@ import java.util.Set;
  */
 record RelocatedRowFinder(StorageTier tier, RedoLogAdopter redoLogs) {
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
   /** Returns {@code manifest} with the copies in place of the extents that no node has. */
   MetadataImage findRows(MetadataImage manifest) {
     Map<Long, UnfinishedTransaction> missingByStreamId = new HashMap<>();
@@ -36,7 +28,10 @@ record RelocatedRowFinder(StorageTier tier, RedoLogAdopter redoLogs) {
         .forEach(lost -> missingByStreamId.put(lost.getLoggedRows().getStreamId(), lost));
     MetadataImage result = manifest;
     for (StoredReplica log : redoLogs.listNewestCopies()) {
-      for (long streamId : missingByStreamId.isEmpty() ? Set.<Long>of() : listStreamIds(log)) {
+      for (long streamId :
+          missingByStreamId.isEmpty()
+              ? Set.<Long>of()
+              : new RedoLogScanner(tier, log).listStreamIds()) {
         UnfinishedTransaction precommit = missingByStreamId.get(streamId);
         if (precommit != null && hasWholeStream(log, precommit.getLoggedRows())) {
           result = relocateRows(result, precommit, log.info());
@@ -47,26 +42,10 @@ record RelocatedRowFinder(StorageTier tier, RedoLogAdopter redoLogs) {
     return result;
   }
 
-  private Set<Long> listStreamIds(StoredReplica log) {
-    return PrecommitRedoLogFormat.decodeStreamIds(
-        scanLog(log, PrecommitRedoLogFormat.createStreamIdScan()));
-  }
-
   private boolean hasWholeStream(StoredReplica log, LoggedRows rows) {
     long byteCount = SharedRedoLogs.sumBytes(rows);
-    StreamAssembler assembler = new StreamAssembler(/* byteOffset= */ 0);
-    assembler.addBatches(
-        scanLog(log, PrecommitRedoLogFormat.createScan(rows.getStreamId(), 0, byteCount)));
-    return assembler.takeContiguousBytes().size() == byteCount;
-  }
-
-  private List<ColumnBatch> scanLog(StoredReplica log, PlanNode.Scan scan) {
-    ReplicaInfo info = log.info();
-    return tier.runFragment(
-        log.node(),
-        PrecommitRedoLogFormat.createFragment(
-            info.getTabletId(), info.getReplicaId(), info.getMaxVersion(), scan),
-        TIMEOUT);
+    return new RedoLogScanner(tier, log).readBytes(rows.getStreamId(), 0, byteCount).size()
+        == byteCount;
   }
 
   /**

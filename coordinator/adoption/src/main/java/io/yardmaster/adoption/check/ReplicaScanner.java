@@ -3,13 +3,13 @@ package io.yardmaster.adoption.check;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reads the published rows of some tablets of one table from one node that no master manages. */
@@ -111,12 +112,54 @@ record ReplicaScanner(StorageTier tier, List<ScannedTablet> tablets) {
    * {@code operators}.
    */
   List<Batch> readRows(List<Column> columns, Function<ScannedTablet, List<PlanNode>> operators) {
-    ReachedNode node = tablets.getFirst().replica().node();
-    long rowCount =
-        tablets.stream().mapToLong(tablet -> tablet.replica().info().getRowCount()).sum();
-    Duration timeout = MIN_TIMEOUT.plusSeconds(rowCount / MIN_ROWS_PER_SECOND);
-    ExecuteFragmentRequest.Builder fragment = ExecuteFragmentRequest.newBuilder();
-    Plan.Builder plan = fragment.getPlanBuilder();
+    return runPlan(
+        createScans(columns, operators),
+        Stream.concat(columns.stream().map(Column::getType), Stream.of(Types.BIGINT)).toList());
+  }
+
+  /**
+   * Returns how often the tablets have each of {@code rows}, which are values of {@code columns}.
+   */
+  long[] countOccurrences(List<Column> columns, Batch rows) {
+    Plan.Builder plan = createScans(columns, _ -> List.of());
+    int scanIndex = plan.getNodesCount() - 1;
+    Vector rowIndexes =
+        Vector.wrap(Types.BIGINT, LongStream.range(0, rows.getRowCount()).toArray());
+    plan.addNodesBuilder()
+        .getValuesBuilder()
+        .addAllTypes(Lists.transform(columns, Column::getType))
+        .addTypes(Types.BIGINT)
+        .addBatches(
+            BatchCodec.encode(rows.appendColumns(Batch.of(rows.getRowCount(), rowIndexes))));
+    PlanNode.Join.Builder join =
+        plan.addNodesBuilder()
+            .addInputs(scanIndex)
+            .addInputs(scanIndex + 1)
+            .getJoinBuilder()
+            .setKind(PlanNode.Join.Kind.INNER);
+    for (int index = 0; index < columns.size(); index++) {
+      join.addKeysBuilder().setLeftColumn(index).setRightColumn(index).setNullSafe(true);
+    }
+    plan.addNodesBuilder()
+        .addInputs(scanIndex + 2)
+        .getAggregateBuilder()
+        // The row index is the last column, and a scan's tablet_id precedes the right columns.
+        .addGroupColumns(2 * columns.size() + 1)
+        .addCallsBuilder()
+        .setFunction(PlanNode.Aggregate.Function.COUNT);
+    long[] counts = new long[rows.getRowCount()];
+    for (Batch groups : runPlan(plan, List.of(Types.BIGINT, Types.BIGINT))) {
+      for (int row = 0; row < groups.getRowCount(); row++) {
+        counts[(int) groups.getColumn(0).getLong(row)] = groups.getColumn(1).getLong(row);
+      }
+    }
+    return counts;
+  }
+
+  /** The last node of the result is the union of the tablets' chains. */
+  private Plan.Builder createScans(
+      List<Column> columns, Function<ScannedTablet, List<PlanNode>> operators) {
+    Plan.Builder plan = Plan.newBuilder();
     List<Integer> limitIndexes = new ArrayList<>();
     for (ScannedTablet tablet : tablets) {
       ReplicaInfo info = tablet.replica().info();
@@ -137,10 +180,17 @@ record ReplicaScanner(StorageTier tier, List<ScannedTablet> tablets) {
     plan.addNodesBuilder()
         .addAllInputs(limitIndexes)
         .setUnionAll(PlanNode.UnionAll.getDefaultInstance());
+    return plan;
+  }
 
-    List<ColumnBatch> batches = tier.runFragment(node, fragment, timeout);
-    List<DataType> types =
-        Stream.concat(columns.stream().map(Column::getType), Stream.of(Types.BIGINT)).toList();
+  private List<Batch> runPlan(Plan.Builder plan, List<DataType> types) {
+    long rowCount =
+        tablets.stream().mapToLong(tablet -> tablet.replica().info().getRowCount()).sum();
+    List<ColumnBatch> batches =
+        tier.runFragment(
+            tablets.getFirst().replica().node(),
+            ExecuteFragmentRequest.newBuilder().setPlan(plan),
+            MIN_TIMEOUT.plusSeconds(rowCount / MIN_ROWS_PER_SECOND));
     return Lists.transform(batches, batch -> BatchCodec.decode(batch, types));
   }
 }

@@ -67,11 +67,10 @@ final class VersionRecovery {
           || committedTxnIds.contains(status.getTxnId())) {
         continue;
       }
-      if (JournaledPrecommits.isJournaled(transaction)) {
-        precommitted.add(transaction);
-        reportPossibleCommit(transaction);
-      } else if (listed.listPartitions(transaction).stream()
-          .allMatch(observed -> isStillPrecommitted(observed, status))) {
+      // JournaledPrecommitRecovery decides the journaled ones.
+      if (JournaledPrecommits.isJournaled(transaction)
+          || listed.listPartitions(transaction).stream()
+              .allMatch(observed -> isStillPrecommitted(observed, status))) {
         precommitted.add(transaction);
       } else {
         lostTxnIds.add(status.getTxnId());
@@ -88,16 +87,6 @@ final class VersionRecovery {
             .collect(Collectors.toSet());
     return new TargetState(
         partitions, precommitted, versionsByCounter, lostTxnIds, emptiedTableIds);
-  }
-
-  /** A journaled pre-commit is written under another txn_id, so any later version may hold it. */
-  private void reportPossibleCommit(UnfinishedTransaction precommit) {
-    if (listed.listPartitions(precommit).stream().anyMatch(ObservedPartition::hasLaterVersion)) {
-      findings.add(
-          Kind.AMBIGUOUS_TRANSACTION.createFinding(
-              "txn_id=%d with label=%s may have committed after the export. It stays pre-committed: abort it if its rows are in the table",
-              precommit.getStatus().getTxnId(), precommit.getStatus().getFirstLabel()));
-    }
   }
 
   private boolean isStillPrecommitted(ObservedPartition observed, TransactionStatus status) {

@@ -22,7 +22,10 @@ record FindingReport(Map<Finding.Kind, Collection<Finding>> findingsByKind) {
         (kind, findings) -> {
           // An operator needs every txn_id, and cannot list them after the adoption.
           int maxCount =
-              kind == Finding.Kind.UNLISTED_TRANSACTION ? Integer.MAX_VALUE : maxCountPerKind;
+              kind == Finding.Kind.UNLISTED_TRANSACTION
+                      || kind == Finding.Kind.AMBIGUOUS_TRANSACTION
+                  ? Integer.MAX_VALUE
+                  : maxCountPerKind;
           findings.stream().limit(maxCount).forEach(output::println);
           if (findings.size() > maxCount) {
             output.println(new Finding(kind, "and %d more".formatted(findings.size() - maxCount)));

@@ -86,7 +86,11 @@ public final class PrecommitStore implements LoadCommitter {
     this.random = random;
     Settings settings = context.cluster().settings();
     maxJournaledBytes = settings.get(IngestSettings.MAX_JOURNALED_LOAD_BYTES);
-    maxLoggedBytes = Longs.min(maxBufferBytes, cacheBudget.getLimit() / BUDGET_BYTES_PER_LOGGED_BYTE, settings.get(IngestSettings.MAX_LOGGED_LOAD_BYTES));
+    maxLoggedBytes =
+        Longs.min(
+            maxBufferBytes,
+            cacheBudget.getLimit() / BUDGET_BYTES_PER_LOGGED_BYTE,
+            settings.get(IngestSettings.MAX_LOGGED_LOAD_BYTES));
     cache = new RowStreamCache(context, cacheBudget);
     reader = new RowStreamReader(context, cache, random);
     new SurvivorRelocator(context, reader, memory).scheduleRound();

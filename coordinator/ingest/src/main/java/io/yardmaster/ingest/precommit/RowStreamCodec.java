@@ -61,7 +61,8 @@ public final class RowStreamCodec {
             consumer.accept(
                 PartitionedRows.decode(
                     schema,
-                    Maps.filterKeys(part.getBatchesByPartitionIdMap(), isPartitionSelected::test))));
+                    Maps.filterKeys(
+                        part.getBatchesByPartitionIdMap(), isPartitionSelected::test))));
   }
 
   /** Passes on the parts of {@code stream} in order. They have only batches. */

@@ -17,8 +17,8 @@ import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.proto.ReplicaChange;
@@ -509,7 +509,8 @@ final class TabletRepair {
                   state.tablet().id(),
                   partition.definition().getName(),
                   masterContext.getImage().getTableOf(partition).name(),
-                  partition.getVisibleTabletVersion(key.bucket()), remedy));
+                  partition.getVisibleTabletVersion(key.bucket()),
+                  remedy));
     }
   }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only voter returns with a copy of its disk that lacks an acknowledged load. */
@@ -37,7 +38,7 @@ class OutdatedJournalTest {
   void startCluster() {
     cluster =
         TestCluster.builder()
-            .putCoordinatorSetting("max_logged_load_bytes", "0")
+            .putCoordinatorSetting("max_logged_load_bytes", "256KiB")
             .setCoordinatorCount(1)
             .setNodeCount(1)
             .putCoordinatorSetting("watermark_directory", directory.resolve("watermark").toString())
@@ -95,9 +96,11 @@ class OutdatedJournalTest {
     assertCorrectBehavior(() -> assertThat(database.trySql(COUNT_QUERY)).doesNotContain("1"));
   }
 
-  @Test
-  void waitsForOperatorWithDiskFromBeforeStagedPrecommit() {
-    database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
+  /** The smaller load is logged, and the larger one staged. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 200_000})
+  void waitsForOperatorWithDiskFromBeforePrecommit(int rowCount) {
+    database.loadRows("t", "2\n".repeat(rowCount), "two_phase_commit:true");
 
     assertOldDiskIsDetected();
   }

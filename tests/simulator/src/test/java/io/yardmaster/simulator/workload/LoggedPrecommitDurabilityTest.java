@@ -92,7 +92,8 @@ class LoggedPrecommitDurabilityTest extends ScriptedFixture {
 
     assertThat(commitLoad(txnId)).isEqualTo(TransactionState.PRECOMMITTED);
     assertThat(getRepairStatus().getAlertsList())
-        .anyMatch(alert -> alert.contains("abort the transactions with txnIds=[%d]".formatted(txnId)));
+        .anyMatch(
+            alert -> alert.contains("abort the transactions with txnIds=[%d]".formatted(txnId)));
   }
 
   @Test
