@@ -45,3 +45,22 @@ Commit 8c185066. No answer was wrong; 10 of 150,000 were undecided. In the last 
 4. **The rebalancer** created 85 to 150 replicas a second throughout, and did not relieve the hottest table.
 
 A wrong guess: a coordinator's old generation held 9 GB, which looked like a leak. After a full collection, 456 MB were live.
+
+## Second run: with placement by heat, shared pre-commits and the key index
+
+New machines of the same sizes, and the three mechanisms as they first landed. No answer was wrong; 112 of 253,000 were undecided. At 333 MB/s two drivers lagged, with a p99 of 146 to 280 ms.
+
+| Traffic | Visible MB/s | Loads | Panels | Refusals; unfinished | Cores: coordinators, nodes | Node cores: median, p90, highest |
+|---|---|---|---|---|---|---|
+| 100 MB/s and 600 queries a second | 98 of 98 | 138 / 1,394 | 19 / 207 | 0; 0 | 11, 30 | 0.09, 0.11, 0.16 |
+| 333 MB/s and 1,000 queries a second | 332 of 338 | 1,765 / 21,102 | 4,775 / 43,971 | 1,077; 0 | 23, 101 | 0.29, 0.42, 0.72 |
+| The same while other tenants took 56% of one observer | 273 of 341 | 896 / infinite | 329 / 21,779 | 95; 827 | 20, 91 | 0.24, 0.41, 0.80 |
+
+**Placement did its part.** At 100 MB/s the wait for a partition's backlog fell from 164 ms to 1 ms, the busiest node from 3.2 to 1.7 times the median, and the moves from 85 to 7 a second.
+The p99 is now the second phase of two-phase loads in the peak's checkpoint: 820 to 1,015 ms for the slowest 1%, beside 220 to 290 for their pre-commit.
+
+**At 333 MB/s the cache is the limit.** Before the peak, each second's median load took 185 to 850 ms, and its median query 35 to 250. The peak of 666 MB/s saturates the coordinators' machines: a read barrier then takes
+180 ms on average over the window, and peers failed 38 probes, each of which moves tables. Every coordinator had about 200 gaps, and its builds scanned 0.6 to 1.4 billion rows in a minute, which kept the nodes busy until the end.
+All six held the same 1.3 GB of deltas, so that work does not divide.
+
+Closing the key index's shared memory arenas took 6% of the coordinators' CPU time, because each close interrupts every thread. No local profile had shown that.
