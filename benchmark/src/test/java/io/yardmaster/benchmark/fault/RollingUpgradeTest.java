@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
@@ -15,6 +16,7 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,9 +154,19 @@ class RollingUpgradeTest {
     assertEqualOnAllCoordinators("SHOW CATALOG RECYCLE BIN");
   }
 
-  /** Digests are compared only within one release. */
+  /** Digests are compared only within one release. The previous release does not list heat. */
   private void assertEqualOnAllCoordinators(String listing) {
-    assertThat(loaded.getClients().stream().map(client -> client.executeSql(listing)).distinct())
+    Set<String> heatColumns = Set.of("BackendCount", "Load", "Traffic", "LastMoveReason");
+    assertThat(
+            loaded.getClients().stream()
+                .map(
+                    client ->
+                        client.executeSql(listing).stream()
+                            .map(
+                                row ->
+                                    Maps.filterKeys(row, column -> !heatColumns.contains(column)))
+                            .toList())
+                .distinct())
         .hasSize(1);
   }
 
