@@ -69,3 +69,9 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 | `OutdatedJournalTest` | As strict; it now has a logged case too. |
 | `LoadedCluster.start()` | **Weaker:** five classes of fault scenarios no longer ran with the default. The setting has moved to the one that needs it. |
 | `disks`, `finalization` and `monitoring` of the promise check | As strict for staged loads. `disks` has **no logged case**; `PrecommitRepairTest` covers that on real nodes. |
+
+## Changes for look-up joins
+
+| Change | Verdict |
+|---|---|
+| `RandomPlanTest` has a sixth table, and a third of its first join keys are the first key column | As strict: the same faults, seeds, number of plans and assertion. It fails in its short form if an outer join's preserved input is restricted, or if a tablet's key list loses keys. |
