@@ -46,6 +46,7 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Labels that outlive their rows](label-lifecycle.md)
 - [Metadata at a million tablets and 50 million labels](metadata-scale.md)
 - [Placement: fewer nodes per partition](placement.md)
+- [Placement follows heat](heat-placement.md)
 - [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
 - [Repairing a pre-committed load](precommit-durability.md)
@@ -74,6 +75,8 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Loads wait for memory](load-memory.md)
 - [From encoded rows to the replicas](write-window.md)
 - [Where production traffic spends its time](production-bottlenecks.md)
+- [Production traffic at full scale](full-scale-writes.md)
+- [Two-phase loads of real size share a redo log](shared-precommits.md)
 
 ## SQL and queries
 
@@ -109,6 +112,16 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Cheap requests beside costly ones](cheap-requests.md)
 - [The cache's own costs](cache-costs.md)
 - [Deep expressions and long lists of rows](generated-sql.md)
+- [The key index](key-index.md)
+- [Keyed views](keyed-views.md)
+- [Joins with large dimensions that change](dimension-joins.md)
+- [Floating-point sums of updated rows](exact-float-sums.md)
+- [Small gaps in the rules for views](panel-rewrites.md)
+- [The cost of building a view of top rows](top-rows-builds.md)
+- [What EXPLAIN promises about a refresh](explain-cache-modes.md)
+- [Look-up joins](look-up-joins.md)
+- [Key filters](key-filters.md)
+- [Secondary indexes](secondary-indexes.md)
 
 ## Testing
 
@@ -129,3 +142,4 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - Independent tests of [the write path](write-path-test.md), [load input](load-input-test.md), [the query path](query-path-test.md) and [jobs](jobs-test.md)
 - [Alternating runs against release 0.3.0](comparison-0.3.0.md)
 - [Production traffic on many machines](many-machines.md)
+- [The goals at full size on one machine](goals-on-one-machine.md)

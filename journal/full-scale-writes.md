@@ -71,7 +71,7 @@ So throughput stays within a tenth of the capacity, except in the second row, wh
 A refusal names no partition, so a later load is refused only if it has all partitions of the refused one. Refusing by table would let one stalled partition block the others.
 Two-phase loads and long bodies of unknown length are never refused early.
 
-All together, with [shared redo logs](shared-two-phase-loads.md) and the first changes to the cache and to placement; seed 12, on the disk, both builds with fixed node heaps:
+All together, with [shared redo logs](shared-precommits.md) and the first changes to the cache and to placement; seed 12, on the disk, both builds with fixed node heaps:
 
 | Build | MB/s visible of 105 | Loads | Refusals | Panels | The VM waited for its host |
 |---|---|---|---|---|---|

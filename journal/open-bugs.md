@@ -44,11 +44,12 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | No fix tried: the spool knows neither tables nor users. | `repeatsLoadWhileOtherLoadsFillSpool` |
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
-| [Large groups](large-groups.md) | A partition's queue refuses a load only after it was parsed, and an owner decodes a forwarded load before it reserves memory for it. | No fix tried. | none |
+| [Large groups](large-groups.md) | A partition's queue refuses its first load in each second, and any long chunked body, only after parsing it. An owner decodes a forwarded load before it reserves memory for it. | The refusal names no partition. | none |
+| [INSERT VALUES](full-scale-writes.md) | A row of `INSERT ... VALUES` costs ten times a row of CSV. | It needs a second grammar for literals. | none |
+| [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
 | [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No statement writes several tables yet. | none |
 | [Table swap](bugs/table-swap-loses-loads.md) | `REPLACE WITH TABLE` misses a load after a copy that stored no row, one before the last stage of a copy through a third table, and a later `TRUNCATE` or `DROP PARTITION`. It also refuses swaps that lose nothing, as after a catch-up copy. | Found by reading. The check compares only the times of loads. | none |
-| [Write path](write-path-test.md) | Nodes that pause in turn during a decommissioning stall a partition for over 5 s. It ends by itself, and loses nothing. | Reproduced. Probably majorities count replicas that lack an earlier version. | none |
 | [Overloaded nodes](bugs/group-write-collapse.md) | Loads can time out in the first 30 s of a sudden overload. Streams have no `GroupWindow`. | The window learns from finished groups. | none |
 | [Write path](write-path-test.md) | A stream can fail retryably if it has left out two nodes, or if its pins are unanswered during a move. While memory is short, a stalled partial update that deletes and rewrites a key fails as invalid. | Found by reading. | none |
 | [Production traffic](production-traffic.md) | Once, at a load average of 200, 200 small two-phase writers got "No master answered". | Not reproduced. | none |
@@ -68,8 +69,10 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | No fix tried: refusing all logins without a master would lock out operators. | `partitionedCoordinatorRefusesReplacedPassword` |
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
-| [Cache costs](cache-costs.md) | Past the upsert rate that maintenance can follow, cached panels are slower than scans. | The old rows are still read from the nodes. | none |
-| [CACHE-8](bugs/cache-8.md) | Only `query_timeout` limits the wait for a build, also after a gap. A query that times out during an advance drops the shared entry. | No fix tried. | none |
+| [Cache costs](cache-costs.md) | Upserts of uniformly drawn keys that do not fit the key index are read from the nodes. Past the rate that those reads can follow, panels were slower than scans. | The wait for a rebuild is now limited, but that run was not repeated. | none |
+| [Many machines](many-machines.md) | After a peak that saturates the coordinators, gaps and rebuilds keep panels slow for over a minute. | Every coordinator holds and rebuilds everything. | none |
+| [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction, a panel's queries wait until its run is joined with the dimension again. Top groups over a join cost time for each group. | No fix tried. | none |
+| [Keyed views](keyed-views.md) | They are not copied from peers. At a cold start, a portal's join builds and rejects a view for all customers. | No fix tried. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
 | **Nodes and repair** | | | |

@@ -97,7 +97,7 @@ busy and the disk at 965 to 1,070 MB/s for a second.
 
 ## The limit
 
-The disk takes about 1 GB/s. Three replicas that are written once, at about the size of the text, allow 330 MB/s. The nodes write 4.3 bytes for each input byte without two-phase loads,
+The disk takes about 1 GB/s. (That was its burst rate: [it sustains 450 MB/s](full-scale-writes.md).) Three replicas that are written once, at about the size of the text, allow 330 MB/s. The nodes write 4.3 bytes for each input byte without two-phase loads,
 5.0 with them but without redo logs, and 6.3 to 8 as they are. That allows 125 to 160 MB/s, **which is below the 200 MB/s of G20's peak.**
 
 At scale 1 the peak's checkpoint has 333 MB. Written at the checkpoint, that takes 1 s of this disk even without a redo log. A p99 of 500 ms needs most of it on disk earlier.
