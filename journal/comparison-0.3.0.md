@@ -60,7 +60,7 @@ The last row looked like a regression, but two of its runs had a busy host. So t
 | af7c8e92 | 9401-9403 | 546,250; 510,000; 425,250 | 395 / 1,466; 317 / 1,356; 417 / 6,334 | p99 504; 371; 572 |
 | d0687cd4 | 9401-9403 | 447,750; 477,250; 536,750 | 419 / 3,777; 341 / 2,687; 313 / 1,131 | p99 941; 435; 658 |
 
-That shows no regression, although other tenants took more from the earlier build's runs. The slowest loads were in `write`, while the nodes wrote 700 to 800 MB/s to a disk
+That shows no regression. In each pair, other tenants took more from the slower run. The slowest loads were in `write`, while the nodes wrote 700 to 800 MB/s to a disk
 that takes about 1,000. So G21's rate of appends is reached on a quiet host, and its p99 of 1 s only in some runs.
 
 ## One stream, and small loads

@@ -14,7 +14,7 @@ Times are p50 / p99 in ms. No request failed or was refused, rowset counts were 
 | `mixed` | Memory | 55 s | 101 MB/s | 57 / **936** | 8 / 47 | 6.7, 5.6 | G20's load p99 is not met |
 
 The single table's arrivals are Poisson at 535,000 rows a second, and this seed offered 2% less. *Memory* is a tmpfs, where an fsync is free: those rows show what remains without
-[the disk's limit](full-scale-writes.md), and are no result for a durable cluster. They settle one question: whole-row upserts [fell behind](key-index.md#results) because of the disk, and not because of the key index.
+[the disk's limit](full-scale-writes.md), and are no result for a durable cluster. They show that the key index follows whole-row upserts, so the disk is probably why those [fell behind](key-index.md#results).
 
 ## What stands in the way
 
