@@ -59,7 +59,7 @@ public final class DeltaStore implements DeltaSource {
     subscriptions = new Subscriptions(context);
     logs = new PartitionLogs(context, subscriptions);
     pusher = new ChunkPusher(context, subscriptions, logs);
-    KeyIndexes indexes = new KeyIndexes(admission.getMemory(MemoryShare.KEY_INDEX), loop, workers);
+    KeyIndexes indexes = new KeyIndexes(admission.getMemory(MemoryShare.KEY_INDEX), loop);
     builder = new DeltaBuilder(context, subscriptions, logs, indexes, scanner);
     fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
     prefetcher = new Prefetcher(context, subscriptions, logs, range -> loadDeltas(range, _ -> {}));

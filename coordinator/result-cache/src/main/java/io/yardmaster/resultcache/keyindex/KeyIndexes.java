@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +50,11 @@ public final class KeyIndexes {
 
   private final Budget budget;
   private final EventLoop loop;
-  private final Executor workers;
   private final Map<Long, Entry> entriesByPartitionId = new HashMap<>();
 
-  /** {@code workers} frees memory, which waits for every running thread. */
-  public KeyIndexes(Budget budget, EventLoop loop, Executor workers) {
+  public KeyIndexes(Budget budget, EventLoop loop) {
     this.budget = budget;
     this.loop = loop;
-    this.workers = workers;
   }
 
   /** Thread-safe. */
@@ -125,7 +121,7 @@ public final class KeyIndexes {
   public void dropIndex(long partitionId) {
     Entry entry = entriesByPartitionId.remove(partitionId);
     if (entry != null) {
-      workers.execute(entry.index::freeMemory);
+      entry.index.freeMemory();
     }
   }
 

@@ -1,65 +1,61 @@
 package io.yardmaster.resultcache.keyindex;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.yardmaster.admission.Budget;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Cleaner;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Zeroed memory outside the heap, which is reserved in a budget until it is closed. */
+/**
+ * Zeroed memory outside the heap, which is reserved in a budget until it is closed.
+ *
+ * <p>It comes from the C library, because closing a shared {@link Arena} waits for every running
+ * thread: 17 ms on average on an overloaded machine. So {@link #segment} checks its bounds, but not
+ * whether it was freed. The owner must drop it with {@link #close}.
+ */
+@SuppressWarnings("restricted")
 final class NativeBuffer implements AutoCloseable {
-  static final NativeBuffer EMPTY = new NativeBuffer(MemorySegment.NULL, null);
+  static final NativeBuffer EMPTY = new NativeBuffer(MemorySegment.NULL, () -> {});
 
-  /** Frees the buffers of a coordinator that has stopped in a JVM that continues. */
-  private static final Cleaner CLEANER = Cleaner.create();
-
-  /** Closing an arena waits for every running thread: 17 ms on average on an overloaded machine. */
-  private static final Executor CLOSER =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("key-index-free").daemon().factory());
-
-  /** The memory that awaits {@link #CLOSER} stays within this fraction of a budget. */
-  private static final int BUDGET_PER_UNFREED_BYTE = 16;
-
-  private static final AtomicLong unfreedBytes = new AtomicLong();
+  private static final MethodHandle CALLOC =
+      linkFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
 
   final MemorySegment segment;
-  private final Cleaner.@Nullable Cleanable cleanable;
+  private final Runnable deallocator;
 
-  private NativeBuffer(MemorySegment segment, @Nullable Runnable deallocator) {
+  private NativeBuffer(MemorySegment segment, Runnable deallocator) {
     this.segment = segment;
-    cleanable = deallocator == null ? null : CLEANER.register(this, deallocator);
+    this.deallocator = deallocator;
   }
 
   /** Returns null if {@code budget} or the operating system refuses {@code byteCount}. */
-  @SuppressWarnings("MustBeClosedChecker") // The buffer owns the arena.
   static @Nullable NativeBuffer tryAllocate(Budget budget, long byteCount) {
     if (!budget.tryReserve(byteCount)) {
       return null;
     }
-    Arena arena = Arena.ofShared();
-    Runnable deallocator =
-        () -> {
-          Executor closer =
-              unfreedBytes.addAndGet(byteCount) <= budget.getLimit() / BUDGET_PER_UNFREED_BYTE
-                  ? CLOSER
-                  : Runnable::run;
-          closer.execute(
-              () -> {
-                arena.close();
-                unfreedBytes.addAndGet(-byteCount);
-              });
-          budget.release(byteCount);
-        };
-    try {
-      return new NativeBuffer(arena.allocate(byteCount, Long.BYTES), deallocator);
-    } catch (OutOfMemoryError _) {
-      deallocator.run();
+    MemorySegment pointer = allocateMemory(byteCount);
+    if (pointer.equals(MemorySegment.NULL)) {
+      budget.release(byteCount);
       return null;
     }
+    AtomicBoolean isFreed = new AtomicBoolean();
+    Runnable deallocator =
+        () -> {
+          if (isFreed.compareAndSet(false, true)) {
+            freeMemory(pointer);
+            budget.release(byteCount);
+          }
+        };
+    // The garbage collector frees the buffers of a coordinator that stops in a JVM that continues.
+    return new NativeBuffer(
+        pointer.reinterpret(byteCount, Arena.ofAuto(), _ -> deallocator.run()), deallocator);
   }
 
   long getSize() {
@@ -68,8 +64,27 @@ final class NativeBuffer implements AutoCloseable {
 
   @Override
   public void close() {
-    if (cleanable != null) {
-      cleanable.clean();
+    deallocator.run();
+  }
+
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+
+  private static MemorySegment allocateMemory(long byteCount) {
+    try {
+      return (MemorySegment) CALLOC.invokeExact(1L, byteCount);
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call calloc with byteCount=" + byteCount, e);
+    }
+  }
+
+  private static void freeMemory(MemorySegment pointer) {
+    try {
+      FREE.invokeExact(pointer);
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call free", e);
     }
   }
 }

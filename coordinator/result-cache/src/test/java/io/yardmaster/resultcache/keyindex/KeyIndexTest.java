@@ -167,7 +167,7 @@ class KeyIndexTest {
     budget =
         new Admission(settings, new SimpleMeterRegistry(), loop, /* heapBytes= */ 256 << 20)
             .getMemory(MemoryShare.KEY_INDEX);
-    indexes = new KeyIndexes(budget, loop, Runnable::run);
+    indexes = new KeyIndexes(budget, loop);
   }
 
   private KeyIndex acquireIndex(long partitionId, long version, List<Column> columns) {
