@@ -86,9 +86,7 @@ final class DeltaBuilder {
         || !logs.awaitsChunks(range.withFromVersion(indexVersion.getAsLong()), MAX_CHUNK_DELAY)) {
       return CompletableFuture.allOf();
     }
-    CompletableFuture<Void> delay = new CompletableFuture<>();
-    context.loop().schedule(CHUNK_POLL_INTERVAL, () -> delay.complete(null));
-    return delay.thenCompose(_ -> awaitChunks(read));
+    return context.awaitDelay(CHUNK_POLL_INTERVAL).thenCompose(_ -> awaitChunks(read));
   }
 
   private CompletableFuture<Void> buildMissingDeltas(DeltaRange range) {

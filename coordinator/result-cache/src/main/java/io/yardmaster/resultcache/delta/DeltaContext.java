@@ -7,6 +7,7 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,6 +54,13 @@ record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Bu
     return CompletableFuture.supplyAsync(task, getRowExecutor(byteCount))
         .thenCompose(future -> future)
         .whenComplete((_, _) -> memory.release(byteCount));
+  }
+
+  /** The result completes on the event loop. */
+  CompletableFuture<Void> awaitDelay(Duration delay) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    loop.schedule(delay, () -> end.complete(null));
+    return end;
   }
 
   String getOwnAddress() {

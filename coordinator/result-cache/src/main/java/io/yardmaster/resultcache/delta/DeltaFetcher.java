@@ -78,11 +78,14 @@ final class DeltaFetcher {
             () -> pipelinesByPartitionId.remove(range.partitionId(), pipeline), context.loop());
   }
 
-  /** Stores those missing deltas of {@code range} that the peer can supply. Never fails. */
-  CompletableFuture<Void> fetchDeltas(String address, DeltaRange range) {
+  /**
+   * Stores those missing deltas of {@code range} that the peer can supply. The result is false if
+   * the peer has not answered, and so may supply more later. Never fails.
+   */
+  CompletableFuture<Boolean> fetchDeltas(String address, DeltaRange range) {
     DeltaRange missing = logs.findMissingRange(range).orElse(null);
     if (missing == null || !context.cluster().peerHealth().checkHealth(address)) {
-      return CompletableFuture.allOf();
+      return CompletableFuture.completedFuture(missing == null);
     }
 
     fetchCounter.increment();
@@ -105,12 +108,12 @@ final class DeltaFetcher {
                   range.partitionId(),
                   address,
                   failure);
-              return null;
+              return false;
             });
   }
 
   /** Fetches the rest of {@code range} after a full reply. */
-  private CompletableFuture<Void> storeReply(
+  private CompletableFuture<Boolean> storeReply(
       String address, DeltaRange range, FetchDeltasReply reply) {
     return CompletableFuture.supplyAsync(
             () -> reply.getDeltasList().stream().map(DeltaFetcher::decodeDelta).toList(),
@@ -119,7 +122,7 @@ final class DeltaFetcher {
             deltas -> {
               logs.addDeltas(range.partitionId(), deltas);
               return reply.getSerializedSize() < FULL_REPLY_BYTES
-                  ? CompletableFuture.allOf()
+                  ? CompletableFuture.completedFuture(true)
                   : fetchDeltas(address, range.withFromVersion(deltas.getLast().version()));
             },
             context.loop());

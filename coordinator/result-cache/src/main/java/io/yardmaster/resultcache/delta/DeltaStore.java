@@ -1,6 +1,10 @@
 package io.yardmaster.resultcache.delta;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -11,7 +15,9 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.replay.VersionChange;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.keyindex.KeyIndexes;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +39,11 @@ import org.slf4j.LoggerFactory;
 public final class DeltaStore implements DeltaSource {
   private static final Logger logger = LoggerFactory.getLogger(DeltaStore.class);
 
+  /** The entries lag meanwhile, which is a loss if the peer has stopped for good. */
+  private static final Duration MAX_RETRY_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+
   private final DeltaContext context;
   private final PartitionLogs logs;
   private final Subscriptions subscriptions;
@@ -41,7 +52,7 @@ public final class DeltaStore implements DeltaSource {
   private final DeltaFetcher fetcher;
   private final Prefetcher prefetcher;
   private final PartitionTaskQueue loadQueue;
-  private final Counter gapCounter;
+  private final Map<GapCause, Counter> gapCounters;
 
   /**
    * Starts to follow the cluster's changes. Closing {@code loop} stops it.
@@ -64,7 +75,13 @@ public final class DeltaStore implements DeltaSource {
     fetcher = new DeltaFetcher(context, subscriptions, logs, builder);
     prefetcher = new Prefetcher(context, subscriptions, logs, range -> loadDeltas(range, _ -> {}));
     loadQueue = new PartitionTaskQueue(loop);
-    gapCounter = cluster.meterRegistry().counter("yardmaster.deltas.gaps");
+    gapCounters =
+        Maps.toMap(
+            List.of(GapCause.values()),
+            cause ->
+                cluster
+                    .meterRegistry()
+                    .counter("yardmaster.deltas.gaps", "cause", Ascii.toLowerCase(cause.name())));
 
     cluster.changes().addListener(new Listener());
     loop.execute(this::runMaintenance);
@@ -99,7 +116,7 @@ public final class DeltaStore implements DeltaSource {
     return loaded.thenApply(
         deltas -> {
           if (deltas.size() < range.countVersions()) {
-            gapCounter.increment();
+            context.loop().execute(() -> countGap(range, deltas));
           }
           return selectColumns(deltas, range);
         });
@@ -124,17 +141,25 @@ public final class DeltaStore implements DeltaSource {
         : Optional.empty();
   }
 
+  private void countGap(DeltaRange range, List<StoredDelta> deltas) {
+    long lastVersion = range.fromVersion();
+    for (StoredDelta delta : deltas) {
+      lastVersion += delta.version() == lastVersion + 1 ? 1 : 0;
+    }
+    GapCause cause = logs.findGapCause(range.withFromVersion(lastVersion));
+    requireNonNull(gapCounters.get(cause)).increment();
+  }
+
   /** Stores as many deltas of {@code range} as can be had, and passes them to {@code consumer}. */
   private void loadDeltas(DeltaRange range, Consumer<List<StoredDelta>> consumer) {
     PendingRead read = logs.beginRead(range, consumer);
+    long startNanos = context.loop().nanoTime();
     var _ =
         context
             .findRemoteOwner(range.partitionId())
             .map(owner -> fetcher.fetchNewDeltas(owner, read.getRemainingRange()))
             .orElse(CompletableFuture.allOf())
-            .thenComposeAsync(
-                _ -> loadQueue.submitTask(range.partitionId(), () -> trySources(read)),
-                context.loop())
+            .thenComposeAsync(_ -> retrySources(read, startNanos), context.loop())
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
@@ -146,26 +171,59 @@ public final class DeltaStore implements DeltaSource {
                 context.loop());
   }
 
-  /** Each source does nothing once no delta is missing. */
-  private CompletableFuture<Void> trySources(PendingRead read) {
-    CompletableFuture<Void> attempts = CompletableFuture.allOf();
+  /** The rows that this coordinator lacks may be with a peer that is only slow. */
+  private CompletableFuture<Void> retrySources(PendingRead read, long startNanos) {
+    return loadQueue
+        .submitTask(read.getRemainingRange().partitionId(), () -> trySources(read))
+        .thenCompose(
+            haveAllAnswered ->
+                shouldRetry(read, startNanos, haveAllAnswered)
+                    ? context
+                        .awaitDelay(RETRY_INTERVAL)
+                        .thenCompose(_ -> retrySources(read, startNanos))
+                    : CompletableFuture.allOf());
+  }
+
+  private boolean shouldRetry(PendingRead read, long startNanos, boolean haveAllAnswered) {
+    return !read.isFinished()
+        && context.loop().nanoTime() - startNanos < MAX_RETRY_DURATION.toNanos()
+        && logs.findGapCause(read.getRemainingRange()) == GapCause.MISSING_ROWS
+        && !haveAllAnswered;
+  }
+
+  /** Each source does nothing once no delta is missing. Returns whether all peers have answered. */
+  private CompletableFuture<Boolean> trySources(PendingRead read) {
     if (read.isFinished()) {
-      return attempts;
+      return CompletableFuture.completedFuture(true);
     }
 
+    List<String> livePeers = context.cluster().listLivePeerAddresses();
+    CompletableFuture<Boolean> attempts =
+        CompletableFuture.completedFuture(livePeers.containsAll(subscriptions.listRecentPeers()));
     String owner = context.findRemoteOwner(read.getRemainingRange().partitionId()).orElse(null);
     if (owner != null) {
-      attempts = fetcher.fetchDeltas(owner, read.getRemainingRange());
+      attempts = addFetch(attempts, owner, read);
     }
-    attempts = attempts.thenComposeAsync(_ -> builder.buildDeltas(read), context.loop());
-    for (String peer : context.cluster().listLivePeerAddresses()) {
+    attempts =
+        attempts.thenComposeAsync(
+            haveAllAnswered -> builder.buildDeltas(read).thenApply(_ -> haveAllAnswered),
+            context.loop());
+    for (String peer : livePeers) {
       if (!peer.equals(owner)) {
-        attempts =
-            attempts.thenComposeAsync(
-                _ -> fetcher.fetchDeltas(peer, read.getRemainingRange()), context.loop());
+        attempts = addFetch(attempts, peer, read);
       }
     }
     return attempts;
+  }
+
+  private CompletableFuture<Boolean> addFetch(
+      CompletableFuture<Boolean> attempts, String peer, PendingRead read) {
+    return attempts.thenComposeAsync(
+        haveAllAnswered ->
+            fetcher
+                .fetchDeltas(peer, read.getRemainingRange())
+                .thenApply(hasAnswered -> haveAllAnswered && hasAnswered),
+        context.loop());
   }
 
   private void runMaintenance() {

@@ -193,6 +193,22 @@ final class PartitionLog {
                     && !version.write().isComplete(version.change()));
   }
 
+  /** Returns why the first version of {@code range} has no delta. */
+  GapCause findGapCause(DeltaRange range) {
+    Version version = versions.get(range.fromVersion() + 1);
+    if (version == null) {
+      return GapCause.EVICTED;
+    }
+    if (version.change() == null) {
+      return version.delta() == null ? GapCause.FAILED_READ : GapCause.MISSING_COLUMNS;
+    }
+    VisibleWrite write = version.write().toVisibleWrite(version.change());
+    if (write == null) {
+      return GapCause.MISSING_ROWS;
+    }
+    return write.hasColumns(range.columns()) ? GapCause.UNREAD : GapCause.MISSING_COLUMNS;
+  }
+
   /** Thread-safe. */
   OptionalLong findTxnId(long versionNumber) {
     Version version = versions.get(versionNumber);
@@ -246,6 +262,22 @@ final class PartitionLog {
               version.write().retainColumns(isKept),
               version.delta() == null ? null : version.delta().retainColumns(isKept)));
     }
+  }
+
+  /** Like {@link #narrowVersions}, for the writes that are not yet visible, of any age. */
+  void narrowPendingWrites(IntPredicate isKept) {
+    pendingWritesByTxnId.replaceAll(
+        (_, wide) -> {
+          PendingWrite narrow =
+              new PendingWrite(
+                  wide.write().retainColumns(isKept), wide.lastChunkNanos(), wide.oversized());
+          addRetainedBytes(narrow.getRetainedBytes() - wide.getRetainedBytes());
+          return narrow;
+        });
+  }
+
+  boolean hasPendingWrites() {
+    return !pendingWritesByTxnId.isEmpty();
   }
 
   /** Discards the writes of {@code minAge} that only a reader of further columns would need. */

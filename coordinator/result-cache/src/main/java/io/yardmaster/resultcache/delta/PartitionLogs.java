@@ -31,8 +31,14 @@ final class PartitionLogs {
 
   private static final Duration ABANDONED_WRITE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** A burst of large loads evicts its own deltas, rather than others that are this recent. */
-  private static final Duration PROTECTED_AGE = Duration.ofSeconds(20);
+  /** Older versions are the first to be evicted. */
+  private static final Duration RECENT_AGE = Duration.ofSeconds(20);
+
+  /**
+   * Entries in use advance every 6 s. A burst of large loads evicts its own deltas, rather than
+   * others that are this recent.
+   */
+  private static final Duration PROTECTED_AGE = Duration.ofSeconds(8);
 
   /** Of the bytes that nothing else holds. The rest lets new pushes and reads start. */
   private static final int MAX_BUDGET_PERCENT = 75;
@@ -106,6 +112,11 @@ final class PartitionLogs {
     return getOrCreateLog(range.partitionId()).awaitsChunks(range, maxAge);
   }
 
+  /** See {@link PartitionLog#findGapCause}. */
+  GapCause findGapCause(DeltaRange range) {
+    return getOrCreateLog(range.partitionId()).findGapCause(range);
+  }
+
   /** Evicts versions until the budget has {@code byteCount} free, but at most half of the logs. */
   void releaseMemory(long byteCount) {
     long missingBytes = byteCount - context.memory().getFreeAmount();
@@ -162,7 +173,7 @@ final class PartitionLogs {
         .removeIf(partitionId -> !subscriptions.hasLocalSubscriber(partitionId));
     logsByPartitionId.values().removeIf(PartitionLog::isUnused);
     long maxIdleBytes = context.memory().getLimit() * MAX_OLD_BUDGET_PERCENT / 100;
-    while (retainedBytes > maxIdleBytes && tryEvictOldVersions()) {
+    while (retainedBytes > maxIdleBytes && tryEvictVersionsOlderThan(RECENT_AGE)) {
       // Each call evicts an eighth of the ages.
     }
     updateReservation();
@@ -202,7 +213,7 @@ final class PartitionLogs {
    * leave the busiest partition less than a second of them, once thousands of quiet ones have logs.
    */
   private void evictOldestVersions() {
-    if (tryEvictOldVersions()) {
+    if (tryEvictVersionsOlderThan(RECENT_AGE)) {
       return;
     }
     Collection<PartitionLog> logs = logsByPartitionId.values();
@@ -215,16 +226,28 @@ final class PartitionLogs {
         return;
       }
     }
+    logsByPartitionId.forEach(
+        (partitionId, log) -> {
+          if (log.hasPendingWrites() && subscriptions.hasSubscriber(partitionId)) {
+            log.narrowPendingWrites(subscriptions.findNeededColumns(partitionId));
+          }
+        });
+    while (retainedBytes > targetBytes && tryEvictVersionsOlderThan(PROTECTED_AGE)) {
+      // Each call evicts an eighth of the ages.
+    }
+    if (retainedBytes <= targetBytes) {
+      return;
+    }
     PartitionLog largest =
         Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
     largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
   }
 
-  /** Returns false if no version exceeds {@link #PROTECTED_AGE}. */
-  private boolean tryEvictOldVersions() {
+  /** Evicts the oldest eighth of the ages, or returns false if no version exceeds {@code age}. */
+  private boolean tryEvictVersionsOlderThan(Duration age) {
     Collection<PartitionLog> logs = logsByPartitionId.values();
     Duration maxAge = Collections.max(Collections2.transform(logs, PartitionLog::getOldestAge));
-    if (maxAge.compareTo(PROTECTED_AGE) <= 0) {
+    if (maxAge.compareTo(age) <= 0) {
       return false;
     }
     logs.forEach(log -> log.removeVersionsOlderThan(maxAge.dividedBy(8).multipliedBy(7)));

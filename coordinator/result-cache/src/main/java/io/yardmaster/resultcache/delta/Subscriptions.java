@@ -99,6 +99,11 @@ final class Subscriptions {
     return Maps.filterValues(leasesByPeer, leases -> leases.containsKey(partitionId)).keySet();
   }
 
+  /** Returns the peers with any lease, which includes those that have just stopped or paused. */
+  Set<String> listRecentPeers() {
+    return leasesByPeer.keySet();
+  }
+
   /** Returns the table's columns that have a subscriber, unless some subscriber names none. */
   Optional<List<Column>> findSubscribedColumns(long partitionId) {
     Table table = context.findTable(partitionId);

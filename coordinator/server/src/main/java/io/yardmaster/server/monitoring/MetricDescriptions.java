@@ -33,7 +33,7 @@ final class MetricDescriptions implements MeterFilter {
           "Rows that scans of whole tablets put into the key index";
       case "yardmaster.deltas.read.duration" -> "Time of a read of changed rows from the nodes";
       case "yardmaster.deltas.gaps" ->
-          "Times that a cached result lacked the changed rows of a version";
+          "Times that a cached result lacked the changed rows of a version, by cause";
       case "yardmaster.journal.append" ->
           "Time from proposing a journal entry to applying it, on the master";
       case "yardmaster.journal.read.index" -> "Time of a read barrier's round to the leader";

@@ -12,6 +12,7 @@ final class EventCountingRegistry extends CompositeMeterRegistry {
   private static final Map<String, String> EVENTS_BY_METRIC =
       Map.of(
           "yardmaster.load.group.overlaps", "group: overlapped its predecessor",
+          "yardmaster.deltas.gaps", "deltas: gap",
           "yardmaster.master.repair.pauses", "repair: paused commits");
 
   private final Scheduler scheduler;
@@ -29,7 +30,8 @@ final class EventCountingRegistry extends CompositeMeterRegistry {
     return new NoopCounter(id) {
       @Override
       public void increment(double amount) {
-        scheduler.incrementCounter(event);
+        scheduler.incrementCounter(
+            id.getTags().stream().map(tag -> ", " + tag.getValue()).reduce(event, String::concat));
       }
     };
   }

@@ -3,11 +3,15 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -194,6 +198,35 @@ class DeltaStoreTest extends ScriptedFixture {
     assertDeltasReachContents(start);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void waitsForAPausedCoordinatorThatAloneHasTheRows(DashboardTable.Kind kind) {
+    Partition start = createTable(kind);
+    CoordinatorHost owner = loadRowsOnOwnerAlone();
+
+    owner.getProcess().pause();
+    CompletableFuture<Optional<List<Delta>>> deltas = startReadBeside(owner, start);
+    scheduler.runFor(STEP);
+    owner.getProcess().resume();
+
+    assertThat(applyDeltas(HashMultiset.create(), awaitResult(deltas).orElseThrow()))
+        .isNotEmpty()
+        .isEqualTo(readContents(listColumns()));
+  }
+
+  @Test
+  void reportsAGapIfTheOnlyCoordinatorWithTheRowsStaysPaused() {
+    Partition start = createTable(DashboardTable.Kind.DUPLICATE);
+    CoordinatorHost owner = loadRowsOnOwnerAlone();
+
+    owner.getProcess().pause();
+    CompletableFuture<Optional<List<Delta>>> deltas = startReadBeside(owner, start);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(deltas).isCompletedWithValue(Optional.empty());
+    assertThat(scheduler.getCounters()).contains("deltas: gap, missing_rows");
+  }
+
   @Test
   void fetchesTheVersionsFromBeforeARestart() {
     Partition start = createTable(DashboardTable.Kind.UNIQUE);
@@ -217,6 +250,7 @@ class DeltaStoreTest extends ScriptedFixture {
     scheduler.runFor(SETTLE_TIME);
 
     assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+    assertThat(scheduler.getCounters()).contains("deltas: gap, evicted");
     assertThat(listReservedBytes()).containsOnly(0L);
   }
 
@@ -228,6 +262,7 @@ class DeltaStoreTest extends ScriptedFixture {
     voters.forEach(node -> node.getProcess().kill());
 
     assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+    assertThat(scheduler.getCounters()).contains("deltas: gap, failed_read");
   }
 
   @Test
@@ -242,6 +277,40 @@ class DeltaStoreTest extends ScriptedFixture {
 
     assertThat(readDeltas(getServices(), recent, listColumns()).orElseThrow()).isNotEmpty();
     assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+  }
+
+  @Test
+  void discardsUnsubscribedColumnsOfAPendingWriteBeforeRecentVersions() {
+    Partition start = createTable(DashboardTable.Kind.DUPLICATE);
+    List<Column> subscribed = listColumns().subList(0, 1);
+    subscribeEverywhere(subscribed);
+    loadRows(5);
+
+    fillLogsWithPendingWrite(/* percent= */ 150);
+
+    List<Delta> deltas = readDeltas(getServices(), start, subscribed).orElseThrow();
+    assertThat(applyDeltas(HashMultiset.create(), deltas))
+        .isNotEmpty()
+        .isEqualTo(readContents(subscribed));
+  }
+
+  @Test
+  void evictsOldVersionsOfOtherPartitionsBeforeRecentOnesOfTheLargestLog() {
+    createTable(DashboardTable.Kind.DUPLICATE);
+    for (var partition : getTable().partitions().getEntries()) {
+      cluster
+          .getCoordinators()
+          .forEach(host -> host.getServices().deltas().subscribe(partition.id(), listColumns()));
+    }
+    scheduler.runFor(STEP);
+    loadRows(80);
+    scheduler.runFor(Duration.ofSeconds(10));
+    Snapshot recent = takeSnapshot();
+    loadRows(5);
+
+    fillLogsWithPendingWrite(/* percent= */ 70);
+
+    assertDeltasReachContents(recent);
   }
 
   @Test
@@ -280,6 +349,57 @@ class DeltaStoreTest extends ScriptedFixture {
     loadRows(10);
     subscribeEverywhere();
     return takeSnapshot();
+  }
+
+  /** Subscribes after the loads, so that no row is pushed. */
+  private CoordinatorHost loadRowsOnOwnerAlone() {
+    CoordinatorHost owner =
+        Iterables.find(
+            cluster.getCoordinators(),
+            host ->
+                host.getServices()
+                        .context()
+                        .ownership()
+                        .findDeltaOwner(getTable().id(), getFirstPartition().id())
+                    == null);
+    for (int index = 0; index < 5; index++) {
+      awaitResult(writer.startPlainLoad(owner.getServices(), getTable()));
+    }
+    subscribeEverywhere();
+    return owner;
+  }
+
+  /** Reads on another coordinator, and without a barrier, since the master may be paused. */
+  private CompletableFuture<Optional<List<Delta>>> startReadBeside(
+      CoordinatorHost paused, Partition from) {
+    return Iterables.find(cluster.getCoordinators(), host -> !host.equals(paused))
+        .getServices()
+        .deltas()
+        .readDeltas(
+            from.id(), from.visibleVersion(), getFirstPartition().visibleVersion(), listColumns());
+  }
+
+  /** Limits the logs to their size, and adds {@code percent} of that to the first partition's. */
+  private void fillLogsWithPendingWrite(int percent) {
+    scheduler.runFor(Duration.ofMillis(100));
+    List<Column> columns = listColumns();
+    Batch rows = new BatchBuilder(Lists.transform(columns, Column::getType), 0).build();
+    for (CoordinatorHost host : cluster.getCoordinators()) {
+      Budget budget = host.getServices().admission().getMemory(MemoryShare.DELTAS);
+      long logBytes = budget.getUsedAmount();
+      budget.reserve(budget.getFreeAmount() - logBytes * 2 / 5);
+      WrittenChunk chunk =
+          new WrittenChunk.Rows(
+              Long.MAX_VALUE,
+              getFirstPartition().id(),
+              /* chunkIndex= */ 0,
+              columns,
+              /* partial= */ false,
+              List.of(rows),
+              logBytes * percent / 100);
+      host.getServices().context().changes().onWrite(List.of(chunk));
+    }
+    scheduler.runFor(Duration.ofMillis(100));
   }
 
   private Snapshot takeSnapshot() {
