@@ -52,4 +52,4 @@ A substring search still tests a million values. The distinct count still visits
 The same run with the key index, `KeyPredicate` and other changes had no failure, a median of 12 ms and a p99 of 286 ms, and verified 3,875 answers. The 13 panels without state for each shipment had medians of
 5 to 25 ms. Their p99 was 28 to 62 ms, except for the top customers at 222 ms. Keyed views took 38% of the samples, compactions 29%, and the queries themselves 15%. The target's 300 queries a second on 35 million rows were not run.
 
-So hits are a small part, and maintenance is what to make cheaper. With a ratio of 8 between runs, each changed row is hashed and sorted again many times; a merge of sorted runs would avoid both.
+So hits are a small part, and maintenance is what to make cheaper. With a ratio of 8 between runs, each changed row was hashed and sorted again many times, which led to [merges by rank](run-merges.md).

@@ -5,9 +5,11 @@ import io.yardmaster.engine.operator.RowOrder;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Replaces each value of a column by its rank among the distinct values. NULL has the lowest. */
@@ -38,8 +40,53 @@ final class DictionaryEncoder {
     }
   }
 
+  DictionaryEncoder(Vector dictionary, int[] ranks) {
+    this.dictionary = dictionary;
+    this.ranks = ranks;
+  }
+
+  /** Encodes the concatenated rows of {@code columns}, which are best ordered from the largest. */
+  static DictionaryEncoder concatColumns(DataType type, List<KeyColumn> columns) {
+    DictionaryEncoder merged = mergeDictionaries(type, columns);
+    int[] ranks = new int[columns.stream().mapToInt(KeyColumn::getRowCount).sum()];
+    int outputRow = 0;
+    int dictionaryStart = 0;
+    for (KeyColumn column : columns) {
+      for (int row = 0; row < column.getRowCount(); row++) {
+        ranks[outputRow++] = merged.ranks[dictionaryStart + column.getRank(row)];
+      }
+      dictionaryStart += column.getCardinality();
+    }
+    return new DictionaryEncoder(merged.dictionary, ranks);
+  }
+
   int getCardinality() {
     return dictionary.size();
+  }
+
+  Vector decodeRows(int[] rows) {
+    return dictionary.select(selectRanks(rows), rows.length);
+  }
+
+  /** Returns the encoding of {@code rows}, whose dictionary has no other value. */
+  DictionaryEncoder selectRows(int[] rows) {
+    int[] selectedRanks = selectRanks(rows);
+    BitSet usedRanks = new BitSet(getCardinality());
+    Arrays.stream(selectedRanks).forEach(usedRanks::set);
+    int[] oldRanks = usedRanks.stream().toArray();
+    int[] newRanks = new int[getCardinality()];
+    for (int rank = 0; rank < oldRanks.length; rank++) {
+      newRanks[oldRanks[rank]] = rank;
+    }
+    Arrays.setAll(selectedRanks, row -> newRanks[selectedRanks[row]]);
+    return new DictionaryEncoder(dictionary.select(oldRanks, oldRanks.length), selectedRanks);
+  }
+
+  /** Returns the length of the strings of all rows. */
+  long sumStringLengths() {
+    return dictionary.sumStringLengths() == 0
+        ? 0
+        : dictionary.select(ranks, ranks.length).sumStringLengths();
   }
 
   /** Returns {@code rows} in the direction of {@code key}. Rows that tie keep their order. */
@@ -51,8 +98,13 @@ final class DictionaryEncoder {
    * Like {@link #sortByRank}, but values that are equal and differ in bits, as -0 and 0 do, tie.
    */
   int[] sortByValue(int[] rows, PlanNode.Sort.Key key) {
+    return sortByCounting(rows, key, rankByValue());
+  }
+
+  /** Returns for each row the lowest rank with an equal value. The caller must not change them. */
+  int[] rankByValue() {
     if (!Types.isFloatingPoint(dictionary.getType())) {
-      return sortByRank(rows, key);
+      return ranks;
     }
     Batch values = Batch.of(getCardinality(), dictionary);
     int[] lowestEqualRanks = new int[getCardinality()];
@@ -62,8 +114,7 @@ final class DictionaryEncoder {
               ? lowestEqualRanks[rank - 1]
               : rank;
     }
-    return sortByCounting(
-        rows, key, Arrays.stream(ranks).map(rank -> lowestEqualRanks[rank]).toArray());
+    return Arrays.stream(ranks).map(rank -> lowestEqualRanks[rank]).toArray();
   }
 
   private int[] sortByCounting(int[] rows, PlanNode.Sort.Key key, int[] ranksByRow) {
@@ -95,6 +146,29 @@ final class DictionaryEncoder {
     }
     return new KeyColumn(
         StoredColumn.copyOf(dictionary), PackedLongs.pack(sortedRanks, sortedRanks.length));
+  }
+
+  private int[] selectRanks(int[] rows) {
+    int[] selectedRanks = new int[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      selectedRanks[index] = ranks[rows[index]];
+    }
+    return selectedRanks;
+  }
+
+  /** Encodes the concatenated dictionaries of {@code columns}. */
+  private static DictionaryEncoder mergeDictionaries(DataType type, List<KeyColumn> columns) {
+    VectorBuilder values =
+        new VectorBuilder(type, columns.stream().mapToInt(KeyColumn::getCardinality).sum());
+    for (KeyColumn column : columns) {
+      values.appendAll(column.selectRanks(Batch.createRowRange(0, column.getCardinality())));
+    }
+    if (Types.isFloatingPoint(type)) {
+      return new DictionaryEncoder(values.build()); // A comparison cannot tell -0 from 0.
+    }
+    DictionaryMerger merger = new DictionaryMerger(values.build());
+    columns.reversed().forEach(column -> merger.addPrecedingList(column.getCardinality()));
+    return merger.finish();
   }
 
   private static int[] sortValues(Vector values) {

@@ -46,6 +46,10 @@ public final class KeyColumn {
     ranks.unpack(start, end, output);
   }
 
+  int getRowCount() {
+    return ranks.size();
+  }
+
   int getRank(int row) {
     return (int) ranks.get(row);
   }

@@ -75,6 +75,21 @@ public final class SortedRun {
     for (int column = 0; column < searchableKeyCount + orderKeys.size(); column++) {
       encoders.add(new DictionaryEncoder(rows.getColumn(column)));
     }
+    return createFromRanks(
+        encoders,
+        rows.selectColumns(
+            IntList.of(Batch.createRowRange(encoders.size(), rows.getColumnCount()))),
+        leadingKeyCount,
+        orderKeys);
+  }
+
+  /** Like {@link #create}, for rows whose keys are in {@code encoders}, and not in {@code rows}. */
+  static SortedRun createFromRanks(
+      List<DictionaryEncoder> encoders,
+      Batch rows,
+      int leadingKeyCount,
+      List<PlanNode.Sort.Key> orderKeys) {
+    int searchableKeyCount = encoders.size() - orderKeys.size();
     List<PlanNode.Sort.Key> sortKeys = new ArrayList<>(listAscendingKeys(0, leadingKeyCount));
     sortKeys.sort(Comparator.comparingInt(key -> encoders.get(key.getColumn()).getCardinality()));
     sortKeys.addAll(listAscendingKeys(leadingKeyCount, searchableKeyCount));
@@ -92,14 +107,15 @@ public final class SortedRun {
       keys.add(encoder.createColumn(sortedRows));
     }
     List<StoredColumn> values = new ArrayList<>();
-    for (int column = keys.size(); column < rows.getColumnCount(); column++) {
+    for (int column = 0; column < rows.getColumnCount(); column++) {
       values.add(StoredColumn.copyOf(rows.getColumn(column).select(sortedRows, sortedRows.length)));
     }
     return new SortedRun(
         rows.getRowCount(),
-        IntStream.range(0, rows.getColumnCount())
-            .mapToLong(column -> rows.getColumn(column).sumStringLengths())
-            .sum(),
+        encoders.stream().mapToLong(DictionaryEncoder::sumStringLengths).sum()
+            + IntStream.range(0, rows.getColumnCount())
+                .mapToLong(column -> rows.getColumn(column).sumStringLengths())
+                .sum(),
         sortKeys.stream().mapToInt(PlanNode.Sort.Key::getColumn).toArray(),
         keys,
         values);

@@ -32,11 +32,7 @@ public final class Compaction {
    * @throws EngineException if a sum overflows
    */
   public UnaryOperator<ViewState> mergeRuns() {
-    List<SortedRun> merged =
-        definition
-            .createRun(definition.getLayout().mergeRows(SortedRun.readAllRows(runs)), includesBase)
-            .stream()
-            .toList();
+    List<SortedRun> merged = definition.mergeRuns(runs, includesBase).stream().toList();
     return state -> {
       List<SortedRun> newRuns = new ArrayList<>(state.getRuns());
       int start = Collections.indexOfSubList(newRuns, runs);

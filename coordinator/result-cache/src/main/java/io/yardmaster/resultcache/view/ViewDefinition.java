@@ -7,11 +7,14 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.RunMerger;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -219,12 +222,34 @@ public final class ViewDefinition {
     if (normalized.getRowCount() == 0) {
       return Optional.empty();
     }
-    int leadingKeyCount = query.leadingKeyCount();
-    List<PlanNode.Sort.Key> orderKeys =
-        truncation == null ? List.of() : truncation.listSortKeys(leadingKeyCount);
+    List<PlanNode.Sort.Key> orderKeys = listOrderKeys();
     return Optional.of(
         SortedRun.create(
-            normalized, leadingKeyCount, layout.getKeyCount() - orderKeys.size(), orderKeys));
+            normalized, getLeadingKeyCount(), layout.getKeyCount() - orderKeys.size(), orderKeys));
+  }
+
+  /** Returns what {@link #createRun} does for the sum of {@code runs}. */
+  Optional<SortedRun> mergeRuns(List<SortedRun> runs, boolean isBase) {
+    int keyCount = layout.getKeyCount();
+    List<PlanNode.Sort.Key> orderKeys = listOrderKeys();
+    RunMerger merger =
+        new RunMerger(
+            runs, layout.types(), getLeadingKeyCount(), keyCount - orderKeys.size(), orderKeys);
+    RowLayout numberedLayout =
+        RowLayout.create(List.of(new Expr.ColumnReference(0, Types.BIGINT)), layout.measures());
+    Batch rows = numberedLayout.mergeRows(List.of(merger.readNumberedRows()));
+    if (isBase && truncation != null) {
+      Batch truncated = truncateRows(merger.decodeKeys(rows).appendColumns(rows));
+      rows = truncated.selectColumns(RowLayout.listIndexes(keyCount, truncated.getColumnCount()));
+    }
+    Batch normalized = numberedLayout.normalizeRows(rows);
+    return normalized.getRowCount() == 0
+        ? Optional.empty()
+        : Optional.of(merger.createRun(normalized));
+  }
+
+  private List<PlanNode.Sort.Key> listOrderKeys() {
+    return truncation == null ? List.of() : truncation.listSortKeys(getLeadingKeyCount());
   }
 
   /** Estimates the objects of a plan as a multiple of its encoding, except for constant rows. */

@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.view;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.yardmaster.engine.EngineException;
@@ -62,20 +61,27 @@ public final class ViewState {
       return this;
     }
 
-    RowLayout layout = definition.getLayout();
-    List<Batch> changes = new ArrayList<>(viewChanges.batches);
+    List<Batch> changes = viewChanges.batches;
     List<SortedRun> newRuns = new ArrayList<>(runs);
+    List<SortedRun> mergedRuns = new ArrayList<>();
     long mergedRowCount = changes.stream().mapToLong(Batch::getRowCount).sum();
     while (!newRuns.isEmpty()
         && (viewChanges.hasCutoff
             || (!isLarge(newRuns.getLast())
                 && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount))) {
-      SortedRun run = newRuns.removeLast();
-      Iterables.addAll(changes, SortedRun.readAllRows(List.of(run)));
-      mergedRowCount += run.getRowCount();
+      mergedRuns.addFirst(newRuns.removeLast());
+      mergedRowCount += mergedRuns.getFirst().getRowCount();
     }
-    Batch merged = changes.size() == 1 ? changes.getFirst() : layout.mergeRows(changes);
-    definition.createRun(merged, /* isBase= */ newRuns.isEmpty()).ifPresent(newRuns::add);
+    Batch rows =
+        changes.size() == 1 && !viewChanges.hasCutoff
+            ? changes.getFirst()
+            : definition.getLayout().mergeRows(changes);
+    Optional<SortedRun> run = definition.createRun(rows, /* isBase= */ runs.isEmpty());
+    if (!mergedRuns.isEmpty()) {
+      run.ifPresent(mergedRuns::add);
+      run = definition.mergeRuns(mergedRuns, /* isBase= */ newRuns.isEmpty());
+    }
+    run.ifPresent(newRuns::add);
     return newRuns.size() > MAX_RUN_COUNT ? null : new ViewState(definition, newRuns);
   }
 
