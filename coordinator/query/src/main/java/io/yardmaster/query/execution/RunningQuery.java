@@ -146,6 +146,7 @@ final class RunningQuery implements QueryResult {
     if (expressionPermit != null) {
       expressionPermit.close();
     }
+    keyedSubplans.close();
     entryMemory.release();
     permit.release();
   }

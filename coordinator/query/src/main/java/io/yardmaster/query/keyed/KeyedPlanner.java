@@ -234,8 +234,7 @@ final class KeyedPlanner {
     KeyedRelation right =
         convert(getRightRows(join), join.keys().getFirst().getRightColumn(), Use.DIMENSION);
     KeyedRelation joined = left.joinRelation(right, join, /* isDimension= */ true);
-    KeyedPlan.Join plan = (KeyedPlan.Join) joined.plan();
-    sources.addDimensionIndex(plan.left(), plan.dimensionColumn().getAsInt());
+    sources.addDimensionIndex((KeyedPlan.Join) joined.plan());
     return joined;
   }
 

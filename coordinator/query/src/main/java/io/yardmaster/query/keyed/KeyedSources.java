@@ -14,6 +14,7 @@ import io.yardmaster.planner.expression.TimeLiterals;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.pruning.ColumnUsage;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.pruning.ScanPruner;
@@ -144,11 +145,13 @@ final class KeyedSources {
 
   /**
    * Adds the index that finds the keys which refer to a changed row of the last source, unless so
-   * many do that a new pass over all keys is about as cheap.
+   * many do that a new pass over all keys is about as cheap. A null-safe join has no index either:
+   * it also matches the NULLs that a left join adds, which no source row has.
    */
-  void addDimensionIndex(KeyedPlan left, int leftColumn) {
+  void addDimensionIndex(KeyedPlan.Join join) {
     Entry dimension = entries.getLast();
-    Entry index = createDimensionIndex(left, leftColumn);
+    PlanNode.Join.Key key = join.join().getKeys(0);
+    Entry index = key.getNullSafe() ? null : createDimensionIndex(join.left(), key.getLeftColumn());
     if (index != null
         && countRows(index.table(), Long.MAX_VALUE)
             <= MAX_INDEXED_REFERENCES_PER_ROW * countRows(dimension.table(), Long.MAX_VALUE)) {

@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The subplans of one query that keyed views can answer. Confined to the query's thread. */
-public final class KeyedSubplans {
+public final class KeyedSubplans implements AutoCloseable {
+  private static final int MIN_COSTLY_MISS_COUNT = 5;
+
   private final @Nullable KeyedViewStore store;
   private final MetadataImage image;
   private final ScanPruner pruner;
@@ -42,7 +44,7 @@ public final class KeyedSubplans {
         (node, query) -> {
           reader = reader == null ? requireNonNull(store).openReader(image, control) : reader;
           Batch rows = reader.findAnswer(query.request());
-          describeView(query, rows == null ? " source=scanned" : " source=maintained");
+          describeView(query, "incremental source=" + (rows == null ? "scanned" : "maintained"));
           return rows == null
               ? node
               : query.finisher().apply(createValues(rows, query.answerTypes()));
@@ -56,13 +58,22 @@ public final class KeyedSubplans {
     }
   }
 
+  /** Releases the memory of the answers. Idempotent. */
+  @Override
+  public void close() {
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
   /** Returns the lines of EXPLAIN about the keyed subplans of {@code plan}. */
   public List<String> explainPlan(LogicalPlan plan) {
     var _ =
         rewritePlan(
             plan,
             (node, query) -> {
-              describeView(query, "");
+              long missCount = requireNonNull(store).countRecentMisses(query.request());
+              describeView(query, missCount < MIN_COSTLY_MISS_COUNT ? "incremental" : "costly reason='its last %d runs on this coordinator were scanned'".formatted(missCount));
               return node;
             });
     return descriptions;
@@ -102,8 +113,8 @@ public final class KeyedSubplans {
     return rewritten;
   }
 
-  private void describeView(KeyedQuery query, String source) {
-    descriptions.add("KeyedView keys=%s cache=incremental%s".formatted(query.keys(), source));
+  private void describeView(KeyedQuery query, String mode) {
+    descriptions.add("KeyedView keys=%s cache=%s".formatted(query.keys(), mode));
   }
 
   private static LogicalPlan createValues(Batch rows, List<DataType> types) {

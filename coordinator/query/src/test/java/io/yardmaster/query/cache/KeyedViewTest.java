@@ -11,6 +11,7 @@ import static io.yardmaster.query.testing.TestWarehouse.WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
@@ -29,6 +30,7 @@ import io.yardmaster.resultcache.store.KeyedViewStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -120,6 +122,65 @@ class KeyedViewTest {
     assertThat(countBuilds() - buildCount).isEqualTo(rowCountOfFacts == 1 ? 0 : 3);
   }
 
+  /** No row of the events has the NULL hub that the left join adds. */
+  @Test
+  void followsTheNullKeyOfADimensionAboveALeftJoin() {
+    Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
+    warehouse.loadRow(hubs, 1L, 0L, 0L, 0L);
+    LogicalPlan facts = createJoin(Kind.LEFT).getInputs().getFirst();
+    PlanNode.Join.Key key =
+        PlanNode.Join.Key.newBuilder()
+            .setLeftColumn(TestWarehouse.getColumns().size() + HUB)
+            .setRightColumn(ID)
+            .setNullSafe(true)
+            .build();
+    LogicalPlan plan =
+        sumWeights(
+            new LogicalPlan.Join(Kind.LEFT, facts, scanTable(hubs), List.of(key), null, 100),
+            facts.types().size() + HUB);
+    buildView(plan);
+
+    warehouse.loadRow(hubs, 1L, null, 7L, 0L);
+
+    assertThat(runQuery(plan, warehouse.getImage())).isTrue();
+  }
+
+  @Test
+  void dropsTheCacheAndRaisesAnAlertOnlyIfAViewDiffersFromAScan() {
+    LogicalPlan plan = createJoin(Kind.INNER);
+    buildView(plan);
+    warehouse.loadRandomRows(shipments, 20, random);
+    fixture.advanceClock(Duration.ofSeconds(20));
+    assertThat(fixture.getCount("yardmaster.query.result_cache.verifications", "result", "equal"))
+        .isPositive();
+    assertThat(fixture.alerts).isEmpty();
+
+    fixture.deltas.setMode(FakeDeltaSource.Mode.LOSE_ROWS);
+    warehouse.loadRandomRows(shipments, 20, random);
+    fixture.advanceClock(Duration.ofSeconds(20));
+
+    assertThat(fixture.alerts).singleElement().asString().contains("differed from a scan");
+    assertNothingIsRetained();
+  }
+
+  @Test
+  void reservesALargeAnswerUntilItsQueryIsClosed() {
+    for (long weight = 0; weight < 6_000; weight++) {
+      warehouse.loadRow(events, 1L, 100 + weight, 0L, weight);
+    }
+    LogicalPlan plan = sumWeights(createJoin(Kind.LEFT).getInputs().getFirst(), WEIGHT);
+    buildView(plan);
+    LogicalPlan firstRow = new LogicalPlan.Sort(plan, List.of(), 0, OptionalLong.of(1));
+
+    try (QueryResult result = fixture.openResult(firstRow)) {
+      assertThat(result.nextBatch()).isNotNull();
+      assertThat(fixture.admission.getMemory(MemoryShare.QUERIES).getUsedAmount())
+          .isGreaterThan(6_000L * 2 * Long.BYTES);
+    }
+
+    fixture.assertNothingLeaked();
+  }
+
   @Test
   void scansAfterAGapAndThenBuildsAgain() {
     LogicalPlan plan = createJoin(Kind.INNER);
@@ -176,6 +237,8 @@ class KeyedViewTest {
       fixture.advanceClock(Duration.ofSeconds(10));
     }
 
+    assertThat(fixture.executor.explain(plan, warehouse.getImage()))
+        .anyMatch(line -> line.contains("cache=costly reason='its last 5 runs"));
     warehouse.setRowCountStatistics(1_000_000);
     assertThat(fixture.executor.explain(plan, warehouse.getImage()))
         .contains(

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.keyed;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.delta.Delta;
@@ -17,11 +18,11 @@ import java.util.stream.IntStream;
  * @param layout the columns that every run has
  */
 public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs) {
-  /** A run is merged with the later ones once it has at most this many times their rows. */
+  /** A run is merged with the later ones once it has at most this many times their size. */
   private static final int RUN_SIZE_RATIO = 4;
 
   /** {@link #mergeSmallRuns} takes a few milliseconds. */
-  private static final int MAX_SMALL_MERGE_ROW_COUNT = 1 << 14;
+  private static final int MAX_SMALL_MERGE_BYTES = 2 << 20;
 
   /**
    * Returns the rows at {@code newVersion}, which may be an earlier one.
@@ -33,11 +34,13 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
   }
 
   public Arrangement mergeSmallRuns() {
-    List<HashRun> dueRuns = findDueRuns(MAX_SMALL_MERGE_ROW_COUNT);
+    List<HashRun> dueRuns = findDueRuns(MAX_SMALL_MERGE_BYTES);
     if (dueRuns.isEmpty()) {
       return this;
     }
-    HashRun.Merge merge = new HashRun.Merge(layout, dueRuns);
+    // MAX_SMALL_MERGE_BYTES already bounds its memory.
+    HashRun.Merge merge =
+        new HashRun.Merge(layout, dueRuns, new MemoryPool("smallMergeBytes", Long.MAX_VALUE));
     IntStream.range(0, merge.getStepCount()).forEach(merge::runStep);
     return replaceRuns(dueRuns, merge.finishRun());
   }
@@ -47,7 +50,8 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
     // A small merge may replace the last runs meanwhile.
     int end = runs.size();
     while (end > 0
-        && HashRun.countRows(runs.subList(end - 1, runs.size())) <= MAX_SMALL_MERGE_ROW_COUNT) {
+        && HashRun.estimateWorkingBytes(runs.subList(end - 1, runs.size()))
+            <= MAX_SMALL_MERGE_BYTES) {
       end--;
     }
     return new Arrangement(layout, version, runs.subList(0, end)).findDueRuns(Long.MAX_VALUE);
@@ -73,6 +77,10 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
     return HashRun.countRows(runs);
   }
 
+  long estimateWorkingBytes() {
+    return HashRun.estimateWorkingBytes(runs);
+  }
+
   long estimateKeyCount() {
     return runs.stream().mapToLong(HashRun::estimateKeyCount).max().orElse(0);
   }
@@ -86,7 +94,7 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
   }
 
   /** Adds the rows of {@code keys}, with the {@code selected} columns, to {@code output}. */
-  void readKeys(KeySet keys, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+  void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
     List<Batch> batches = new ArrayList<>();
     runs.forEach(run -> run.readKeys(keys, selected, limit, batches));
     if (runs.stream().anyMatch(HashRun::hasRemovals)) {
@@ -97,7 +105,7 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
   }
 
   /** Returns the weighted rows in which {@code column} exceeds {@code maxValue}. */
-  Batch readRowsAbove(Column column, long maxValue, KeyedColumns selected, RowLimit limit) {
+  Batch readRowsAbove(Column column, long maxValue, KeyedColumns selected, ReadLimit limit) {
     List<Batch> batches = new ArrayList<>();
     runs.forEach(run -> run.readRowsAbove(column, maxValue, selected, limit, batches));
     return sumBatches(batches, selected);
@@ -115,11 +123,11 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
     return rows;
   }
 
-  private List<HashRun> findDueRuns(long maxRowCount) {
+  private List<HashRun> findDueRuns(long maxBytes) {
     for (int start = 0; start < runs.size() - 1; start++) {
-      long laterRowCount = HashRun.countRows(runs.subList(start + 1, runs.size()));
-      long rowCount = HashRun.countRows(runs.subList(start, start + 1));
-      if (rowCount <= RUN_SIZE_RATIO * laterRowCount && rowCount + laterRowCount <= maxRowCount) {
+      long laterBytes = HashRun.estimateWorkingBytes(runs.subList(start + 1, runs.size()));
+      long runBytes = HashRun.estimateWorkingBytes(runs.subList(start, start + 1));
+      if (runBytes <= RUN_SIZE_RATIO * laterBytes && runBytes + laterBytes <= maxBytes) {
         return runs.subList(start, runs.size());
       }
     }

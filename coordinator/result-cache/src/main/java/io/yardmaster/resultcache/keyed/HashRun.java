@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.keyed;
 
+import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,7 +15,10 @@ import java.util.stream.IntStream;
  * rows by the same hash, so a merge or a pass over all keys works on one small range at a time.
  */
 public final class HashRun {
-  private static final int MAX_ROWS_PER_SEGMENT = 1 << 15;
+  /** Without the contents of its strings. */
+  private static final int WORKING_BYTES_PER_ROW = 128;
+
+  private static final int MAX_WORKING_BYTES_PER_SEGMENT = 4 << 20;
 
   /** Bounds the memory of a merge, whose segments are as large as their most frequent key. */
   private static final int MAX_MERGED_SEGMENT_ROW_COUNT = 1 << 21;
@@ -23,6 +27,7 @@ public final class HashRun {
   private final List<HashSegment> segments;
   private final int prefixShift;
   private final long rowCount;
+  private final long stringBytes;
   private final long retainedBytes;
   private final boolean hasRemovals;
 
@@ -31,6 +36,7 @@ public final class HashRun {
     this.segments = segments;
     prefixShift = KeySet.HASH_BITS - Integer.numberOfTrailingZeros(segments.size());
     rowCount = segments.stream().mapToLong(HashSegment::getRowCount).sum();
+    stringBytes = segments.stream().mapToLong(HashSegment::getStringBytes).sum();
     retainedBytes = segments.stream().mapToLong(HashSegment::getRetainedBytes).sum();
     hasRemovals = segments.stream().anyMatch(HashSegment::hasRemovals);
   }
@@ -50,13 +56,16 @@ public final class HashRun {
   public static final class Merge {
     private final KeyedColumns layout;
     private final List<HashRun> runs;
+    private final MemoryPool memory;
     private final int prefixBits;
     private final AtomicReferenceArray<HashSegment> segments;
 
-    public Merge(KeyedColumns layout, List<HashRun> runs) {
+    public Merge(KeyedColumns layout, List<HashRun> runs, MemoryPool memory) {
+      this.memory = memory;
       this.layout = layout;
       this.runs = List.copyOf(runs);
-      prefixBits = KeySet.computePrefixBits(countRows(runs), MAX_ROWS_PER_SEGMENT);
+      prefixBits =
+          KeySet.computePrefixBits(estimateWorkingBytes(runs), MAX_WORKING_BYTES_PER_SEGMENT);
       segments = new AtomicReferenceArray<>(1 << prefixBits);
     }
 
@@ -66,13 +75,16 @@ public final class HashRun {
 
     public void runStep(int step) {
       List<Batch> batches = new ArrayList<>();
-      RowLimit limit = new RowLimit(MAX_MERGED_SEGMENT_ROW_COUNT);
-      runs.forEach(run -> run.readKeys(KeySet.ofPrefix(step, prefixBits), layout, limit, batches));
-      Batch rows =
-          WeightedRows.concatenateBatches(
-              batches, WeightedRows.appendWeightType(layout.getTypes()));
-      segments.set(
-          step, new HashSegment(WeightedRows.cancelRemovals(rows), layout.keyIndex(), prefixBits));
+      try (ReadLimit limit = new ReadLimit(MAX_MERGED_SEGMENT_ROW_COUNT, memory)) {
+        runs.forEach(
+            run -> run.readKeys(KeySet.ofPrefix(step, prefixBits), layout, limit, batches));
+        Batch rows =
+            WeightedRows.concatenateBatches(
+                batches, WeightedRows.appendWeightType(layout.getTypes()));
+        segments.set(
+            step,
+            new HashSegment(WeightedRows.cancelRemovals(rows), layout.keyIndex(), prefixBits));
+      }
     }
 
     /** Requires that all steps have run. */
@@ -86,8 +98,24 @@ public final class HashRun {
     return runs.stream().mapToLong(run -> run.rowCount).sum();
   }
 
+  /** Returns about the size of all rows of {@code runs} once they are decoded and copied. */
+  static long estimateWorkingBytes(List<HashRun> runs) {
+    return runs.stream()
+        .mapToLong(run -> WORKING_BYTES_PER_ROW * run.rowCount + run.stringBytes)
+        .sum();
+  }
+
   public long getRetainedBytes() {
     return retainedBytes;
+  }
+
+  /** Runs with the same net rows in the {@code selected} columns have the same sum of checksums. */
+  public long computeChecksum(KeyedColumns selected) {
+    List<Integer> indexes = findIndexes(selected);
+    return segments.stream()
+        .mapToLong(
+            segment -> WeightedRows.computeChecksum(segment.readAllRows().selectColumns(indexes)))
+        .sum();
   }
 
   long estimateKeyCount() {
@@ -101,7 +129,7 @@ public final class HashRun {
   /**
    * Adds the weighted rows of {@code keys}, with the {@code selected} columns, to {@code output}.
    */
-  void readKeys(KeySet keys, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+  void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
     List<Integer> indexes = findIndexes(selected);
     LongList hashes = keys.hashes();
     int end = 0;
@@ -112,7 +140,7 @@ public final class HashRun {
       long high = Math.min(keys.high(), ((prefix + 1) << prefixShift) - 1);
       if (hashes == null) {
         long low = Math.max(keys.low(), prefix << prefixShift);
-        addRows(segment.readRange(low, high, limit), indexes, output);
+        addRows(segment.readRange(low, high, limit), indexes, limit, output);
         continue;
       }
       int start = end;
@@ -120,24 +148,26 @@ public final class HashRun {
         end++;
       }
       if (end > start) {
-        addRows(segment.readKeys(hashes, start, end, limit), indexes, output);
+        addRows(segment.readKeys(hashes, start, end, limit), indexes, limit, output);
       }
     }
   }
 
   /** Like {@link #readKeys}, for the rows in which {@code column} exceeds {@code maxValue}. */
   void readRowsAbove(
-      Column column, long maxValue, KeyedColumns selected, RowLimit limit, List<Batch> output) {
+      Column column, long maxValue, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
     List<Integer> indexes = findIndexes(selected);
     int columnIndex = layout.columns().indexOf(column);
     for (HashSegment segment : segments) {
-      addRows(segment.readRowsAbove(columnIndex, maxValue, limit), indexes, output);
+      addRows(segment.readRowsAbove(columnIndex, maxValue, limit), indexes, limit, output);
     }
   }
 
-  private static void addRows(Batch rows, List<Integer> indexes, List<Batch> output) {
+  private static void addRows(
+      Batch rows, List<Integer> indexes, ReadLimit limit, List<Batch> output) {
     if (rows.getRowCount() > 0) {
       output.add(rows.selectColumns(indexes));
+      limit.reserveStrings(output.getLast());
     }
   }
 

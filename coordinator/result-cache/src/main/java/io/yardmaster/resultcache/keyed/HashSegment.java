@@ -25,6 +25,7 @@ final class HashSegment {
   private final int slotMask;
   private final int usedSlotCount;
   private final boolean hasRemovals;
+  private final long stringBytes;
 
   /** Has a further element, the row count. */
   private final PackedVector slotStarts;
@@ -36,6 +37,7 @@ final class HashSegment {
     this.keyColumn = keyColumn;
     rowCount = rows.getRowCount();
     hasRemovals = WeightedRows.hasRemovals(rows);
+    stringBytes = WeightedRows.sumStringLengths(rows);
     int slotBits = KeySet.computePrefixBits(rowCount, ROWS_PER_SLOT);
     slotShift = KeySet.HASH_BITS - prefixBits - slotBits;
     slotMask = (1 << slotBits) - 1;
@@ -63,6 +65,11 @@ final class HashSegment {
     return rowCount;
   }
 
+  /** Returns the length of all strings without the dictionaries, which may be far more. */
+  long getStringBytes() {
+    return stringBytes;
+  }
+
   /** Returns a lower bound on the number of keys, which is mostly within half of it. */
   int getUsedSlotCount() {
     return usedSlotCount;
@@ -78,8 +85,12 @@ final class HashSegment {
         + columns.stream().mapToLong(PackedVector::getRetainedBytes).sum();
   }
 
+  Batch readAllRows() {
+    return readRows(Batch.createRowRange(0, rowCount), rowCount);
+  }
+
   /** Returns the rows with hashes from {@code low} to {@code high}, which have this prefix. */
-  Batch readRange(long low, long high, RowLimit limit) {
+  Batch readRange(long low, long high, ReadLimit limit) {
     int start = getStart(getSlot(low));
     int end = getStart(getSlot(high) + 1);
     limit.addRows(end - start);
@@ -93,7 +104,7 @@ final class HashSegment {
   }
 
   /** Returns the rows with the ascending {@code hashes} in [{@code start}, {@code end}). */
-  Batch readKeys(LongList hashes, int start, int end, RowLimit limit) {
+  Batch readKeys(LongList hashes, int start, int end, ReadLimit limit) {
     IntArrayList candidates = new IntArrayList();
     LongArrayList expectedHashes = new LongArrayList();
     for (int index = start; index < end; index++) {
@@ -118,7 +129,7 @@ final class HashSegment {
   }
 
   /** Returns the rows in which {@code column}, an integer or a time, exceeds {@code maxValue}. */
-  Batch readRowsAbove(int column, long maxValue, RowLimit limit) {
+  Batch readRowsAbove(int column, long maxValue, ReadLimit limit) {
     PackedVector values = columns.get(column);
     IntArrayList rows = new IntArrayList();
     if (values.getMaxValue() > maxValue) {

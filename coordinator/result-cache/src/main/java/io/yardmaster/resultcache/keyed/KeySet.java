@@ -61,11 +61,10 @@ record KeySet(long low, long high, @Nullable LongList hashes) {
   }
 
   /**
-   * Returns the bits of a prefix that divides {@code rowCount} into parts of at most about {@code
-   * partRowCount}.
+   * Returns the bits of a prefix that divides {@code size} into parts of at most {@code partSize}.
    */
-  static int computePrefixBits(long rowCount, int partRowCount) {
-    return LongMath.log2(Math.max(1, Math.ceilDiv(rowCount, partRowCount)), RoundingMode.CEILING);
+  static int computePrefixBits(long size, int partSize) {
+    return LongMath.log2(Math.max(1, Math.ceilDiv(size, partSize)), RoundingMode.CEILING);
   }
 
   /** Requires {@link #hashes}. */

@@ -34,12 +34,13 @@ final class KeyedEvaluator implements AutoCloseable {
 
   private final KeyedInputs inputs;
   private final MemoryPool memory;
-  private final RowLimit limit = new RowLimit(MAX_INPUT_ROW_COUNT);
+  private final ReadLimit limit;
   private final List<MemoryReservation> reservations = new ArrayList<>();
 
   KeyedEvaluator(KeyedInputs inputs, MemoryPool memory) {
     this.inputs = inputs;
     this.memory = memory;
+    limit = new ReadLimit(MAX_INPUT_ROW_COUNT, memory);
   }
 
   /** Returns the rows of the view's plan. Their memory is reserved until this is closed. */
@@ -49,6 +50,7 @@ final class KeyedEvaluator implements AutoCloseable {
 
   @Override
   public void close() {
+    limit.close();
     reservations.forEach(MemoryReservation::release);
   }
 

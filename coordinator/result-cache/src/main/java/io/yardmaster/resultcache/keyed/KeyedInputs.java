@@ -23,11 +23,11 @@ public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) 
         .anyMatch(rows -> rows.countStoredRows() > MAX_MEAN_ROWS_PER_KEY * rows.estimateKeyCount());
   }
 
-  long countSharedRows() {
-    return streamSharedArrangements().mapToLong(Arrangement::countStoredRows).sum();
+  long estimateSharedWorkingBytes() {
+    return streamSharedArrangements().mapToLong(Arrangement::estimateWorkingBytes).sum();
   }
 
-  List<Batch> readKeys(int sourceIndex, KeySet keys, RowLimit limit) {
+  List<Batch> readKeys(int sourceIndex, KeySet keys, ReadLimit limit) {
     KeyedColumns layout = view.sources().get(sourceIndex).layout();
     List<Batch> batches = new ArrayList<>();
     arrangements.get(sourceIndex).forEach(rows -> rows.readKeys(keys, layout, limit, batches));
@@ -38,7 +38,7 @@ public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) 
   /**
    * Returns the inputs without the rows that {@code bound} excludes, and adds the keys of those.
    */
-  KeyedInputs excludeRows(KeyedView.UpperBound bound, RowLimit limit, List<Vector> changedKeys) {
+  KeyedInputs excludeRows(KeyedView.UpperBound bound, ReadLimit limit, List<Vector> changedKeys) {
     KeyedColumns layout = view.sources().get(bound.sourceIndex()).layout();
     Column column = layout.columns().get(bound.columnIndex());
     List<Arrangement> partitions = new ArrayList<>();

@@ -77,7 +77,7 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
     for (KeyedView.Role role : List.of(KeyedView.Role.SHARED, KeyedView.Role.DIMENSION)) {
       for (int index = 0; index < deltasBySource.size(); index++) {
         if (inputs.view().sources().get(index).role() == role) {
-          changes.add(createChange(current, target, index, deltasBySource.get(index)));
+          changes.add(createChange(current, target, index, deltasBySource.get(index), memory));
           current = current.withSource(index, target.arrangements().get(index));
         }
       }
@@ -89,12 +89,13 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
   public KeyedState excludeRows(List<KeyedView.UpperBound> bounds, MemoryPool memory) {
     KeyedInputs target = inputs;
     List<Vector> changedKeys = new ArrayList<>();
-    RowLimit limit = new RowLimit(MAX_EXCLUDED_ROW_COUNT);
-    for (KeyedView.UpperBound bound : bounds) {
-      target = target.excludeRows(bound, limit, changedKeys);
+    try (ReadLimit limit = new ReadLimit(MAX_EXCLUDED_ROW_COUNT, memory)) {
+      for (KeyedView.UpperBound bound : bounds) {
+        target = target.excludeRows(bound, limit, changedKeys);
+      }
+      return applyChanges(
+          target, List.of(new Change(inputs, target, KeySet.ofKeys(changedKeys))), memory);
     }
-    return applyChanges(
-        target, List.of(new Change(inputs, target, KeySet.ofKeys(changedKeys))), memory);
   }
 
   /**
@@ -106,14 +107,14 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
     RowFilter predicate =
         InterruptibleFunctions.COMPILER.compileFilter(
             filter.predicate(), filter.index().layout().getTypes());
-    List<Batch> indexRows =
-        inputs.readKeys(
-            inputs.arrangements().size() - 1,
-            KeySet.ofKeys(List.of(filter.values())),
-            new RowLimit(MAX_INDEX_ROW_COUNT));
-    KeySet keys =
-        KeySet.ofKeys(Lists.transform(indexRows, rows -> predicate.filter(rows).getColumn(0)));
-    new RowLimit(MAX_FILTERED_KEY_COUNT).addRows(keys.countKeys());
+    KeySet keys;
+    try (ReadLimit limit = new ReadLimit(MAX_INDEX_ROW_COUNT, memory)) {
+      List<Batch> indexRows =
+          inputs.readKeys(
+              inputs.arrangements().size() - 1, KeySet.ofKeys(List.of(filter.values())), limit);
+      keys = KeySet.ofKeys(Lists.transform(indexRows, rows -> predicate.filter(rows).getColumn(0)));
+    }
+    new ReadLimit(MAX_FILTERED_KEY_COUNT, memory).addRows(keys.countKeys());
     OuterViewBuild build = new OuterViewBuild(inputs, views, memory, MAX_FILTERED_BUILDER_BYTES);
     keys.splitKeys(KEYS_PER_EVALUATION).forEach(build::addKeys);
     return build.finishStates();
@@ -131,15 +132,20 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
 
   /** Returns the step in which one source of {@code current} becomes that of {@code target}. */
   private static Change createChange(
-      KeyedInputs current, KeyedInputs target, int sourceIndex, List<Delta> deltas) {
+      KeyedInputs current,
+      KeyedInputs target,
+      int sourceIndex,
+      List<Delta> deltas,
+      MemoryPool memory) {
     KeyedView.Source source = current.view().sources().get(sourceIndex);
     // An upsert that changes none of the source's columns cancels here.
     Batch rows = WeightedRows.sumDeltas(deltas, source.layout().getTypes());
     KeySet keys = KeySet.ofKeys(List.of(rows.getColumn(source.layout().keyIndex())));
     if (source.role() == KeyedView.Role.DIMENSION) {
-      RowLimit limit = new RowLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT);
-      List<Batch> references = target.readKeys(sourceIndex + 1, keys, limit);
-      keys = KeySet.ofKeys(Lists.transform(references, batch -> batch.getColumn(0)));
+      try (ReadLimit limit = new ReadLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT, memory)) {
+        List<Batch> references = target.readKeys(sourceIndex + 1, keys, limit);
+        keys = KeySet.ofKeys(Lists.transform(references, batch -> batch.getColumn(0)));
+      }
     } else if (current.view().plan().isLinearIn(sourceIndex)) {
       return new Change(
           current.withSourceRows(sourceIndex, WeightedRows.expandRows(rows, -1)),

@@ -3,6 +3,7 @@ package io.yardmaster.resultcache.keyed;
 import com.google.common.collect.ImmutableList;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import java.util.ArrayList;
@@ -38,6 +39,12 @@ public record KeyedView(KeyedPlan plan, List<Source> sources) {
    * @param values the only values of the key of {@code index} that can satisfy {@code predicate}
    */
   public record KeyFilter(Source index, Vector values, Expr predicate) {}
+
+  /** Returns whether {@code image} has all partitions of the sources. */
+  public boolean existsIn(MetadataImage image) {
+    return sources.stream()
+        .allMatch(source -> image.partitions().keySet().containsAll(source.partitionIds()));
+  }
 
   /** Returns this view with {@code index} as its last source. */
   public KeyedView withIndex(Source index) {

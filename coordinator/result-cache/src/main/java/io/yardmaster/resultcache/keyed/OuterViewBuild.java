@@ -21,7 +21,7 @@ public final class OuterViewBuild {
     }
   }
 
-  private static final int ROWS_PER_STEP = 1 << 14;
+  private static final int WORKING_BYTES_PER_STEP = 2 << 20;
 
   private final KeyedInputs inputs;
   private final List<ViewDefinition> views;
@@ -37,7 +37,8 @@ public final class OuterViewBuild {
     this.views = views;
     this.builders = views.stream().map(InputRowsBuilder::new).toList();
     this.memory = memory;
-    prefixBits = KeySet.computePrefixBits(inputs.countSharedRows(), ROWS_PER_STEP);
+    prefixBits =
+        KeySet.computePrefixBits(inputs.estimateSharedWorkingBytes(), WORKING_BYTES_PER_STEP);
   }
 
   public int getStepCount() {

@@ -54,6 +54,15 @@ final class WeightedRows {
     return false;
   }
 
+  /** Returns the bytes that a copy of the strings of {@code rows} takes. */
+  static long sumStringLengths(Batch rows) {
+    long byteCount = 0;
+    for (int column = 0; column < rows.getColumnCount(); column++) {
+      byteCount += rows.getColumn(column).sumStringLengths();
+    }
+    return byteCount;
+  }
+
   /** Returns the net change of {@code deltas}, whose batches have {@code types}. */
   static Batch sumDeltas(List<Delta> deltas, List<DataType> types) {
     List<Batch> batches = new ArrayList<>();
@@ -125,6 +134,26 @@ final class WeightedRows {
       }
     }
     return removeWeights(rows).selectRows(selected.elements(), selected.size());
+  }
+
+  /** Returns a checksum that is additive in the rows and their weights. -0 equals 0. */
+  static long computeChecksum(Batch rows) {
+    long[] hashes = new long[rows.getRowCount()];
+    for (int column = 0; column < rows.getColumnCount() - 1; column++) {
+      Vector values = rows.getColumn(column);
+      long[] words = KeySet.computeHashes(values);
+      boolean isFloatingPoint = Types.isFloatingPoint(values.getType());
+      for (int row = 0; row < hashes.length; row++) {
+        long word =
+            isFloatingPoint ? Double.doubleToLongBits(values.getDouble(row) + 0.0) : words[row];
+        hashes[row] = HashCommon.murmurHash3(hashes[row] + (values.isNull(row) ? -1 : word) + 2);
+      }
+    }
+    long checksum = 0;
+    for (int row = 0; row < hashes.length; row++) {
+      checksum += hashes[row] * getWeights(rows).getLong(row);
+    }
+    return checksum;
   }
 
   /** Returns {@code rows} with the bits of floating-point values as integers. */

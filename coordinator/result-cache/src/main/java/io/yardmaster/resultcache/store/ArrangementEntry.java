@@ -223,7 +223,7 @@ final class ArrangementEntry {
     if (!services.entries.mergeMemory().tryReserve(workingBytes)) {
       return CompletableFuture.allOf();
     }
-    HashRun.Merge merge = new HashRun.Merge(base.layout(), runs);
+    HashRun.Merge merge = new HashRun.Merge(base.layout(), runs, services.segmentMemory);
     return services
         .runSteps(merge.getStepCount(), merge::runStep, _ -> {})
         .whenComplete(

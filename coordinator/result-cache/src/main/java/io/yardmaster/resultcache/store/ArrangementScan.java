@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,34 +66,48 @@ final class ArrangementScan {
     memory = new Reservation(services.entries.mergeMemory());
   }
 
-  /** Call it once. */
+  /** Call either this or {@link #scanChecksum}, once. */
   CompletableFuture<Arrangement> scanPartition() {
     services.entries.metrics().scannedRows.increment((double) tablets.estimateScanCost());
-    return KeyedServices.collectResults(
-            Stream.generate(this::scanNextStep).limit(MAX_RUNNING_STEP_COUNT).toList())
+    return scanRuns(MAX_RUNNING_STEP_COUNT, this::addRun)
         .thenCompose(_ -> mergeRuns())
         .whenComplete((_, _) -> releaseMemory());
   }
 
-  private CompletableFuture<Boolean> scanNextStep() {
+  /** Returns the {@link HashRun#computeChecksum} of the rows, and keeps none of them. */
+  CompletableFuture<Long> scanChecksum() {
+    LongAdder checksum = new LongAdder();
+    return scanRuns(/* runningStepCount= */ 1, run -> checksum.add(run.computeChecksum(layout)))
+        .thenApply(_ -> checksum.sum())
+        .whenComplete((_, _) -> releaseMemory());
+  }
+
+  private CompletableFuture<?> scanRuns(int runningStepCount, Consumer<HashRun> runConsumer) {
+    return KeyedServices.collectResults(
+        Stream.generate(() -> scanNextStep(runConsumer)).limit(runningStepCount).toList());
+  }
+
+  private CompletableFuture<Boolean> scanNextStep(Consumer<HashRun> runConsumer) {
     PartitionTablets step = pollStep();
     if (step == null) {
       return completedFuture(true);
     }
-    StepReader reader = new StepReader(scanner.startScan(plan, List.of(step)));
+    StepReader reader = new StepReader(scanner.startScan(plan, List.of(step)), runConsumer);
     reader.fetchRows();
-    return reader.end.thenCompose(_ -> scanNextStep());
+    return reader.end.thenCompose(_ -> scanNextStep(runConsumer));
   }
 
   /** Compresses the rows of one step as they arrive. */
   private final class StepReader {
     final CompletableFuture<Boolean> end = new CompletableFuture<>();
     private final ViewScanner.Scan scan;
+    private final Consumer<HashRun> runConsumer;
     private final List<Batch> batches = new ArrayList<>();
     private long rowCount;
     private long byteCount;
 
-    StepReader(ViewScanner.Scan scan) {
+    StepReader(ViewScanner.Scan scan, Consumer<HashRun> runConsumer) {
+      this.runConsumer = runConsumer;
       this.scan = scan;
     }
 
@@ -136,7 +152,7 @@ final class ArrangementScan {
 
     private void flushBatches() {
       if (rowCount > 0) {
-        addRun(HashRun.ofRows(layout, batches));
+        runConsumer.accept(HashRun.ofRows(layout, batches));
       }
       reserveBytes(-byteCount);
       batches.clear();
@@ -176,7 +192,7 @@ final class ArrangementScan {
   }
 
   private synchronized HashRun.Merge createMerge() {
-    return new HashRun.Merge(layout, runs);
+    return new HashRun.Merge(layout, runs, services.segmentMemory);
   }
 
   private CompletableFuture<Arrangement> mergeRuns() {

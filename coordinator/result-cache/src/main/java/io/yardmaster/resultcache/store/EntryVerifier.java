@@ -19,10 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares random maintained entries and key filters with a fresh scan, one at a time and at a
- * limited rate. A difference means a defect that may affect all that follows the deltas, so it
- * drops the whole cache. The scan reads all buckets, so that it does not repeat a defect in the
- * pruning.
+ * Compares random maintained entries, key filters and keyed views with a fresh scan, one at a time
+ * and at a limited rate. A difference means a defect that may affect all that follows the deltas,
+ * so it drops the whole cache. The scan reads all buckets, so that it does not repeat a defect in
+ * the pruning.
  */
 final class EntryVerifier {
   private static final Logger logger = LoggerFactory.getLogger(EntryVerifier.class);
@@ -34,6 +34,7 @@ final class EntryVerifier {
   private final CacheMetrics metrics;
   private final EntryStore store;
   private final KeyFilters keyFilters;
+  private final KeyedViewStore keyedViews;
   private final BuildScheduler scheduler;
   private final Runnable cacheRemover;
   private final EventLoop clock;
@@ -44,12 +45,14 @@ final class EntryVerifier {
       CacheMetrics metrics,
       EntryStore store,
       KeyFilters keyFilters,
+      KeyedViewStore keyedViews,
       BuildScheduler scheduler,
       Runnable cacheRemover) {
     this.environment = environment;
     this.metrics = metrics;
     this.store = store;
     this.keyFilters = keyFilters;
+    this.keyedViews = keyedViews;
     this.scheduler = scheduler;
     this.cacheRemover = cacheRemover;
     this.clock = environment.admission().getClock();
@@ -66,26 +69,35 @@ final class EntryVerifier {
     List<CacheEntry> entries =
         store.listStoredEntries().stream().filter(CacheEntry::hasAdvanced).toList();
     List<Long> filteredPartitionIds = keyFilters.listAdvancedPartitionIds();
-    if (entries.isEmpty() && filteredPartitionIds.isEmpty()) {
+    List<KeyedVerifier> keyedVerifiers = keyedViews.createVerifiers();
+    int firstKeyedIndex = entries.size() + filteredPartitionIds.size();
+    if (firstKeyedIndex == 0 && keyedVerifiers.isEmpty()) {
       start();
       return;
     }
     MetadataImage image = environment.newestImage().get();
-    int index = environment.random().nextInt(entries.size() + filteredPartitionIds.size());
+    int index = environment.random().nextInt(firstKeyedIndex + keyedVerifiers.size());
     if (index < entries.size()) {
       CacheEntry entry = entries.get(index);
       PartitionTablets tablets = entry.findTablets(image);
-      scheduleCheck(tablets == null ? null : tablets.partition(), () -> verifyEntry(entry));
-    } else {
+      scheduleCheck(
+          estimateScanCost(tablets == null ? null : tablets.partition()), () -> verifyEntry(entry));
+    } else if (index < firstKeyedIndex) {
       long partitionId = filteredPartitionIds.get(index - entries.size());
-      scheduleCheck(image.partitions().get(partitionId), () -> verifyFilter(partitionId));
+      scheduleCheck(
+          estimateScanCost(image.partitions().get(partitionId)), () -> verifyFilter(partitionId));
+    } else {
+      KeyedVerifier verifier = keyedVerifiers.get(index - firstKeyedIndex);
+      scheduleCheck(verifier.estimateRowCount(image), () -> verifyKeyedView(verifier));
     }
   }
 
+  private static long estimateScanCost(@Nullable Partition partition) {
+    return partition == null ? 0 : PartitionTablets.ofAllBuckets(partition).estimateScanCost();
+  }
+
   /** The delay precedes the scan, so that a coordinator that has just started adds no load. */
-  private void scheduleCheck(@Nullable Partition partition, Supplier<CompletableFuture<?>> check) {
-    long scanCost =
-        partition == null ? 0 : PartitionTablets.ofAllBuckets(partition).estimateScanCost();
+  private void scheduleCheck(long scanCost, Supplier<CompletableFuture<?>> check) {
     scheduleTask(
         Duration.ofSeconds(scanCost / rowsPerSecond),
         () -> {
@@ -103,6 +115,15 @@ final class EntryVerifier {
     return hasAllKeys == null
         ? completedFuture(false)
         : hasAllKeys.thenAccept(isConsistent -> recordResult(isConsistent, partition));
+  }
+
+  private CompletableFuture<?> verifyKeyedView(KeyedVerifier verifier) {
+    MetadataImage image = environment.newestImage().get();
+    return scheduler.hasBacklog()
+        ? completedFuture(false)
+        : verifier
+            .verifyView(image, scheduler.createBackgroundScanner(image))
+            .thenAccept(isConsistent -> recordResult(isConsistent, verifier.getPartition(image)));
   }
 
   private CompletableFuture<?> verifyEntry(CacheEntry entry) {

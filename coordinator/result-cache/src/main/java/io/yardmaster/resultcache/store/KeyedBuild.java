@@ -50,11 +50,10 @@ final class KeyedBuild {
     return arrangements
         .buildInputs(view, spentNanos::addAndGet)
         .thenCompose(_ -> arrangements.readInputs(view, image, null))
-        .thenCompose(this::buildOuterViews)
-        .whenComplete((_, _) -> releaseMemory());
+        .thenCompose(this::buildOuterViews);
   }
 
-  private CompletableFuture<KeyedState> buildOuterViews(KeyedInputs inputs) {
+  CompletableFuture<KeyedState> buildOuterViews(KeyedInputs inputs) {
     if (inputs.hasTooFewKeys()) {
       return KeyedServices.createFailure("The key of a keyed view has too few distinct values");
     }
@@ -77,7 +76,8 @@ final class KeyedBuild {
                 new KeyedState(
                     inputs,
                     Maps.uniqueIndex(
-                        build.finishStates(), state -> state.getDefinition().getFingerprint())));
+                        build.finishStates(), state -> state.getDefinition().getFingerprint())))
+        .whenComplete((_, _) -> releaseMemory());
   }
 
   private synchronized void reserveMemory(long byteCount) {

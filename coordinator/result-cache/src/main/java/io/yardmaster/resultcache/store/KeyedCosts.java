@@ -110,7 +110,7 @@ final class KeyedCosts {
     }
   }
 
-  private long countSharedRows(MetadataImage image) {
+  long countSharedRows(MetadataImage image) {
     return view.sources().stream()
         .filter(source -> source.role() == KeyedView.Role.SHARED)
         .mapToLong(source -> countRows(source, image))

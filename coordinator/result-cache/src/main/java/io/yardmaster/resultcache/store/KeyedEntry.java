@@ -154,9 +154,7 @@ final class KeyedEntry {
    * Follows {@code image}, and builds the next panes. Returns false if the entry should be closed.
    */
   boolean sweepViews(MetadataImage image) {
-    if (isIdle()
-        || !view.sources().stream()
-            .allMatch(source -> image.partitions().keySet().containsAll(source.partitionIds()))) {
+    if (isIdle() || !view.existsIn(image)) {
       return false;
     }
     KeyedStateQueue queue = findFirstQueue();
@@ -173,7 +171,7 @@ final class KeyedEntry {
       return true;
     }
     if (queue.isIdle()) {
-      var _ = queue.readState(readInputs(image, null));
+      var _ = readState(image);
     }
     if (!isCompacting.getAndSet(true)) {
       try {
@@ -184,6 +182,14 @@ final class KeyedEntry {
     }
     planNextPanes(image).ifPresent(Runnable::run);
     return true;
+  }
+
+  /** Fails unless the entry has states. {@code image} must have the view's partitions. */
+  CompletableFuture<KeyedState> readState(MetadataImage image) {
+    KeyedStateQueue queue = findFirstQueue();
+    return queue == null || queue.getState() == null
+        ? KeyedServices.createFailure("The keyed view has no state")
+        : queue.readState(readInputs(image, null));
   }
 
   /** A failure means that an arrangement is lost, so the next miss must build it again. */

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RejectedException;
 import io.yardmaster.admission.RequestControl;
@@ -9,6 +10,7 @@ import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.keyed.KeyedInputs;
 import io.yardmaster.resultcache.keyed.KeyedState;
@@ -20,6 +22,7 @@ import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,12 +37,15 @@ import org.jspecify.annotations.Nullable;
  * Answers the keyed subplans of one query. Whatever fails in the cache ends in the query's own
  * scan. Confined to the query's thread, which it blocks.
  */
-public final class KeyedReader {
+public final class KeyedReader implements AutoCloseable {
   /** A specific view may have a literal from a clock, and would then serve for a second. */
   private static final Duration MIN_AGE_OF_SPECIFIC_VIEW = Duration.ofMinutes(1);
 
   /** The second attempt waits for the rebuild of a view whose reserve is used up. */
   private static final int MAX_ATTEMPT_COUNT = 2;
+
+  /** Smaller answers take about as much as the buffers of their connection, and are not counted. */
+  private static final long MAX_UNRESERVED_ANSWER_BYTES = 64 << 10;
 
   /**
    * An aggregate or top-N over a keyed view.
@@ -65,6 +71,9 @@ public final class KeyedReader {
   private long lastMissNanos;
   private long workingBytes;
   private final Reservation memory;
+  private final Budget queryBudget;
+  private final Reservation answerMemory;
+  private long answerBytes;
   private final Set<KeyedEntry> missedEntries = new LinkedHashSet<>();
 
   KeyedReader(
@@ -76,7 +85,9 @@ public final class KeyedReader {
     this.entries = entries;
     this.image = image;
     this.control = control;
-    memory = new Reservation(services.environment.admission().getMemory(MemoryShare.QUERIES));
+    queryBudget = services.environment.admission().getMemory(MemoryShare.QUERIES);
+    memory = new Reservation(queryBudget);
+    answerMemory = new Reservation(queryBudget);
   }
 
   /** Returns the rows of the candidates' answer, or null if the query must compute them itself. */
@@ -92,6 +103,7 @@ public final class KeyedReader {
     }
     CacheMetrics metrics = services.entries.metrics();
     (outcome.rows() == null ? metrics.misses : metrics.hits).increment();
+    services.missHistory.recordRun(request, /* isMiss= */ outcome.rows() == null);
     if (outcome.rows() == null) {
       lastMissNanos = services.getNanoTime();
       missedEntries.add(entry);
@@ -103,6 +115,12 @@ public final class KeyedReader {
   public void finishScans() {
     long elapsedNanos = services.getNanoTime() - lastMissNanos;
     missedEntries.forEach(entry -> entry.getCosts().recordScan(elapsedNanos));
+  }
+
+  /** Releases the memory of the answers. Idempotent. */
+  @Override
+  public void close() {
+    answerMemory.release();
   }
 
   private Outcome readViews(KeyedEntry entry, Request request, ViewLookup lookup, Duration minAge) {
@@ -202,9 +220,22 @@ public final class KeyedReader {
     memory.growTo(workingBytes);
   }
 
+  /**
+   * A slow client keeps its answer for long, so such answers must leave memory to other queries.
+   */
   private Outcome recordAnswer(KeyedEntry entry, Batch rows) {
+    long newAnswerBytes = answerBytes + rows.getRetainedBytes();
+    if (newAnswerBytes > MAX_UNRESERVED_ANSWER_BYTES
+        && !answerMemory.tryGrowTo(
+            newAnswerBytes, /* headroomBytes= */ queryBudget.getLimit() / 2)) {
+      return Outcome.SCAN;
+    }
+    answerBytes = newAnswerBytes;
     entry.getCosts().account.recordSaving(entry.getCosts().estimateMissNanos(image));
-    return new Outcome(rows, /* triesNext= */ false);
+    // A derived batch would also retain the larger ones that it was computed from.
+    Vector[] columns = new Vector[rows.getColumnCount()];
+    Arrays.setAll(columns, rows::getColumn);
+    return new Outcome(Batch.of(rows.getRowCount(), columns), /* triesNext= */ false);
   }
 
   /** Returns a state with at most {@code views}, or null if a queue fails or lags. */

@@ -35,9 +35,14 @@ final class KeyedServices {
 
   private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(30);
 
+  final KeyedMissHistory missHistory = new KeyedMissHistory();
   final EntryServices entries;
   final CacheEnvironment environment;
   final MemoryPool workingMemory;
+
+  /** For the steps of merges. It is separate, since a failed merge drops a shared arrangement. */
+  final MemoryPool segmentMemory;
+
   private final EntryStore store;
   private final AtomicLong reservedBytes = new AtomicLong();
 
@@ -48,6 +53,7 @@ final class KeyedServices {
     workingMemory =
         new MemoryPool(
             "totalKeyedWorkingBytes", environment.admission().getSystemMemoryBytes() / 4);
+    segmentMemory = new MemoryPool("totalKeyedSegmentBytes", entries.mergeMemory().getLimit() / 3);
     entries.metrics().registerGauge("keyed_bytes", reservedBytes::get);
   }
 

@@ -11,6 +11,7 @@ import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.keyed.KeyedView;
 import java.util.Collection;
+import java.util.List;
 
 /** The entries of all keyed views, and the arrangements that they share. Thread-safe. */
 public final class KeyedViewStore {
@@ -50,6 +51,11 @@ public final class KeyedViewStore {
     return KeyedCosts.estimateMinBytes(view, image) <= services.getMaxBytes();
   }
 
+  /** Returns how many of the last runs of {@code request} in a row have been scanned. */
+  public long countRecentMisses(KeyedReader.Request request) {
+    return services.missHistory.countMisses(request);
+  }
+
   /** Opens a reader for the query of {@code control}, at the versions of {@code image}. */
   public KeyedReader openReader(MetadataImage image, RequestControl control) {
     return new KeyedReader(services, this::getEntry, image, control);
@@ -68,6 +74,18 @@ public final class KeyedViewStore {
     }
     readersByPartitionId.asMap().forEach(this::chargeReads);
     arrangements.sweepEntries(image);
+  }
+
+  /** Returns a check for each view that has rows. */
+  List<KeyedVerifier> createVerifiers() {
+    return entries.asMap().values().stream()
+        .filter(KeyedEntry::hasStates)
+        .filter(
+            entry ->
+                entry.getView().sources().stream()
+                    .noneMatch(source -> source.partitionIds().isEmpty()))
+        .map(entry -> new KeyedVerifier(entry, services, arrangements))
+        .toList();
   }
 
   void removeAllEntries() {

@@ -123,7 +123,13 @@ public final class ResultCache {
   private ResultCache startTimers() {
     scheduleSweep();
     new EntryVerifier(
-            environment, services.metrics(), store, keyFilters, scheduler, this::removeAllEntries)
+            environment,
+            services.metrics(),
+            store,
+            keyFilters,
+            keyedViews,
+            scheduler,
+            this::removeAllEntries)
         .start();
     return this;
   }

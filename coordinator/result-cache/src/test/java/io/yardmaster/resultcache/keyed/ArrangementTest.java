@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,7 @@ class ArrangementTest {
   private static final int TIME_COLUMN = 1;
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final MemoryPool memory = new MemoryPool("testBytes", Long.MAX_VALUE);
   private final List<List<Object>> model = new ArrayList<>();
 
   @ParameterizedTest
@@ -51,7 +54,7 @@ class ArrangementTest {
       rows = rows.applyDeltas(version, layout, List.of(delta)).mergeSmallRuns();
       List<HashRun> dueRuns = rows.findLargeMerge();
       if (!dueRuns.isEmpty()) {
-        HashRun.Merge merge = new HashRun.Merge(layout, dueRuns);
+        HashRun.Merge merge = new HashRun.Merge(layout, dueRuns, memory);
         IntStream.range(0, merge.getStepCount()).forEach(merge::runStep);
         rows = rows.replaceRuns(dueRuns, merge.finishRun());
         largeMergeCount++;
@@ -79,6 +82,38 @@ class ArrangementTest {
     assertThatThrownBy(() -> readAllRows(rows)).hasMessageContaining("removes an unknown row");
   }
 
+  /** The dictionary has 20 kB, and a copy of the rows 100 MB. */
+  @Test
+  void mergesAndReadsALongRepeatedStringWithinTheMemoryLimit() {
+    KeyedColumns layout =
+        new KeyedColumns(List.of(createColumn(0, Types.BIGINT), createColumn(1, Types.STRING)), 0);
+    int rowCount = 5_000;
+    Batch batch =
+        Batch.of(
+            rowCount,
+            Vector.wrap(Types.BIGINT, LongStream.range(0, rowCount).toArray()),
+            Vector.of(Types.STRING, "x".repeat(20_000)).repeat(0, rowCount));
+    HashRun run = HashRun.ofRows(layout, List.of(batch));
+    Arrangement rows = new Arrangement(layout, 1, List.of(run, run));
+    MemoryPool smallPool = new MemoryPool("testBytes", 16 << 20);
+
+    assertThat(rows.mergeSmallRuns().runs()).hasSize(2);
+    HashRun.Merge merge = new HashRun.Merge(layout, rows.findLargeMerge(), smallPool);
+    IntStream.range(0, merge.getStepCount()).forEach(merge::runStep);
+
+    assertThat(HashRun.countRows(List.of(merge.finishRun()))).isEqualTo(2L * rowCount);
+    try (ReadLimit limit = new ReadLimit(Long.MAX_VALUE, smallPool)) {
+      assertThatThrownBy(
+              () -> rows.readKeys(KeySet.ofPrefix(0, 0), layout, limit, new ArrayList<>()))
+          .hasMessageContaining("Memory limit exceeded");
+    }
+    assertThat(smallPool.getReservedBytes()).isZero();
+  }
+
+  private static Column createColumn(int columnId, DataType type) {
+    return Column.newBuilder().setColumnId(columnId).setType(type).build();
+  }
+
   private void assertKeysAndBound(Arrangement rows) {
     KeyedColumns layout = rows.layout();
     Set<Object> keys = new HashSet<>();
@@ -86,7 +121,7 @@ class ArrangementTest {
     List<Batch> selected = new ArrayList<>();
     Vector keyVector = Vector.of(layout.getKey().getType(), keys.toArray());
     rows.readKeys(
-        KeySet.ofKeys(List.of(keyVector)), layout, new RowLimit(Long.MAX_VALUE), selected);
+        KeySet.ofKeys(List.of(keyVector)), layout, new ReadLimit(Long.MAX_VALUE, memory), selected);
     // NULL has the hash of 0 or of the empty string, which no key has.
     assertThat(convertRows(selected)).isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
 
@@ -96,7 +131,7 @@ class ArrangementTest {
             layout.columns().get(TIME_COLUMN),
             Values.toLong(bound),
             layout,
-            new RowLimit(Long.MAX_VALUE));
+            new ReadLimit(Long.MAX_VALUE, memory));
     assertThat(convertRows(List.of(WeightedRows.expandRows(later, 1))))
         .isEqualTo(
             filterModel(
@@ -114,7 +149,7 @@ class ArrangementTest {
       rows.readKeys(
           KeySet.ofPrefix(prefix, prefixBits),
           rows.layout(),
-          new RowLimit(Long.MAX_VALUE),
+          new ReadLimit(Long.MAX_VALUE, memory),
           batches);
     }
     return convertRows(batches);
@@ -160,7 +195,7 @@ class ArrangementTest {
     List<Column> columns = new ArrayList<>();
     for (DataType type :
         List.of(keyType, Types.DATETIME, Types.DOUBLE, Types.createDecimal(30, 2))) {
-      columns.add(Column.newBuilder().setColumnId(columns.size()).setType(type).build());
+      columns.add(createColumn(columns.size(), type));
     }
     return new KeyedColumns(columns, 0);
   }
