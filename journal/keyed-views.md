@@ -87,7 +87,7 @@ The four that read `shipments` had 1.4 to 2.6 s, like the ordinary panels on tha
 
 ## Not done
 
-- Every coordinator scans and keeps its own arrangements, and they are not verified in the background. A delta that removes an unknown row is detected.
+- Every coordinator scans and keeps its own arrangements. Their verification came with the [independent test](keyed-test.md).
 - Arrangements are all or nothing, and the first views keep the memory. Tables that do not fit need partial state with seeks for the other keys.
 - A miss's cost is estimated, as the lower of 200 ns a row and eight times its elapsed time, because shuffles report no CPU time.
 - A state keeps the runs that a merge has replaced until its next advance, at most 2 s later, and that memory is not counted.

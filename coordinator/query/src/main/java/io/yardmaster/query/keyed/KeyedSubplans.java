@@ -73,7 +73,12 @@ public final class KeyedSubplans implements AutoCloseable {
             plan,
             (node, query) -> {
               long missCount = requireNonNull(store).countRecentMisses(query.request());
-              describeView(query, missCount < MIN_COSTLY_MISS_COUNT ? "incremental" : "costly reason='its last %d runs on this coordinator were scanned'".formatted(missCount));
+              describeView(
+                  query,
+                  missCount < MIN_COSTLY_MISS_COUNT
+                      ? "incremental"
+                      : "costly reason='its last %d runs on this coordinator were scanned'"
+                          .formatted(missCount));
               return node;
             });
     return descriptions;
