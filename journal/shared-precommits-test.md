@@ -28,7 +28,17 @@ A proof needs a trace of the decision on the nodes. These options were rejected 
 
 ## What the missing redo log costs after the commit
 
-See `LoggedPrecommitDurabilityTest`.
+In the simulator, all three nodes of a tablet were killed at the commit's record, and some came back with empty disks. Real processes cannot be stopped at that step.
+
+| During the commit | Disks lost | Staged | Logged |
+|---|---|---|---|
+| All nodes run | One or two | Kept | Kept |
+| One node is down | One of the others | Kept | Kept |
+| One node is down | Both others | Kept | **Lost,** with an alert |
+| One node is down | Both others, after the load is visible | Kept | **Lost,** with an alert |
+
+So the difference needs a failure of all three replicas, which no promise covers. Its cause is not the redo log: the third node had staged the load at the pre-commit, and a logged load has no such copy.
+The last row shows that keeping the log until the publication would not close it. From its commit on, a logged load is as durable as an ordinary one. That was left as it is.
 
 ## What found nothing
 
