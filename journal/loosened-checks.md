@@ -75,3 +75,10 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 | Change | Verdict |
 |---|---|
 | `RandomPlanTest` has a sixth table, and a third of its first join keys are the first key column | As strict: the same faults, seeds, number of plans and assertion. It fails in its short form if an outer join's preserved input is restricted, or if a tablet's key list loses keys. |
+
+## Heat placement
+
+| Change | Verdict |
+|---|---|
+| `ReplicaCheckTest.skipsNoTabletIfTheCoordinatorsStartBeforeTheNodes` lets the first pass end incomplete | Right: the manual lets later jobs retry. All 192 replicas must still be read, 2 s later. With the handover of retries between passes removed, the test fails. Why the pass now ends earlier is not known. |
+| `RebalancerTest` lost `spreadsBusyPartitionsOverBalancedNodes` and the expiry of long histories | Both tested a deleted rule. `HeatPlannerTest` covers spreading, and the expiry between minutes 11 and 13. No test requires an exactly even result on balanced nodes any more; the design no longer promises one. |
