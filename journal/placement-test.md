@@ -6,8 +6,8 @@ An independent tester (a model) tested [heat placement](heat-placement.md) on a 
 
 | Find | Shown in | Fixed |
 |---|---|---|
-| [A streamed result failed after its tablets had moved](bugs/query-after-moves.md) | Real processes, once with three replicas and once with one. It passed without heat, and both cases passed after the fix. | Yes |
-| [A failover failed a stream whose second move was waiting](bugs/stream-after-heat-moves.md) | The simulator only. On real processes, the streams survived three failovers in that state. | Yes |
+| [A streamed result failed after its tablets had moved](bugs/query-after-moves.md) | Real processes, once with three replicas and once with one. The latter passed without heat, and both cases passed after the fix. | Yes |
+| [A failover failed a stream whose second move was waiting](bugs/stream-after-heat-moves.md) | The simulator only. On real processes, the streams survived four failovers in that state. | Yes |
 | [A move that had waited for a stream paused commits](bugs/stream-after-heat-moves.md) | The simulator | Yes |
 | [A dropped table counted as empty, and an index as wide as its table](bugs/heat-row-sizes.md) | Unit tests. On real processes, the trial's table was small enough to move anyway. | Yes |
 | A stream fails, retryably, if its coordinator pauses for 6 s while a move waits | The simulator | No |
