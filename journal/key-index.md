@@ -31,7 +31,7 @@ A trace of every claim, build, delta and gap showed why. The steps were not meas
 | A top-N view hashed and sorted every changed row. | `TopRowChanges` selects the first rows, and marks a cutoff. |
 | Cold builds and the fill stalled the owner for 9 s. It then computed the backlog faster than its peers' serial fetches took it, and evicted it. | A `PendingRead` gets each delta when it is stored. Fetches of later versions are sent without waiting. |
 | A push or a delta above 8 MiB was dropped. | The limit is 56 MiB, and a full reply is continued. |
-| Closing shared arenas took 5.6 s of 12 s: each close waits for all running threads, 17 ms on average. | A fill sizes its table at once, and memory is freed on a thread of its own. A pool of pages would avoid the handshakes altogether. |
+| Closing shared arenas took 5.6 s of 12 s: each close waits for all running threads, 17 ms on average. | A fill sizes its table at once, and memory is freed on a thread of its own. [Direct calls of the C library](key-index-test.md) have since replaced the arenas. |
 | At a lag of 1 s all panels scanned. 60 threads then waited for a core, and the owner needed 10 µs a row instead of 0.6. | The lag limit grows with the cores that the entry's scans would take, up to ten times. |
 
 After all of these, at 404,000 rows a second: loads 150 / 418 ms and panels 21 / 176 ms (p50 / p99), no gap, and 5,000 of 14.5 million keys read from the nodes.

@@ -82,3 +82,11 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 |---|---|
 | `ReplicaCheckTest.skipsNoTabletIfTheCoordinatorsStartBeforeTheNodes` lets the first pass end incomplete | Right: the manual lets later jobs retry. All 192 replicas must still be read, 2 s later. With the handover of retries between passes removed, the test fails. Why the pass now ends earlier is not known. |
 | `RebalancerTest` lost `spreadsBusyPartitionsOverBalancedNodes` and the expiry of long histories | Both tested a deleted rule. `HeatPlannerTest` covers spreading, and the expiry between minutes 11 and 13. No test requires an exactly even result on balanced nodes any more; the design no longer promises one. |
+
+## Changes for the key index
+
+| Change | Verdict |
+|---|---|
+| Two cases of `DeltaStoreTest` start from a loaded table | As strict: they keep their assertions, and now reach the reads that an index from an empty partition avoids. The gap's cause is checked too. |
+| The simulated node compares a missing sequence value as its default | Right by R5. Real nodes agreed with the cache in random loads of tables with such a default. |
+| `Scenario` derives `key_index_bytes` from the node count | It adds cases, and no random draw. |

@@ -1,14 +1,8 @@
 package io.yardmaster.resultcache.keyindex;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import io.yardmaster.admission.Budget;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class NativeBuffer implements AutoCloseable {
   static final NativeBuffer EMPTY = new NativeBuffer(MemorySegment.NULL, () -> {});
 
-  private static final MethodHandle CALLOC =
-      linkFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
-
   final MemorySegment segment;
   private final Runnable deallocator;
 
@@ -40,7 +30,8 @@ final class NativeBuffer implements AutoCloseable {
     if (!budget.tryReserve(byteCount)) {
       return null;
     }
-    MemorySegment pointer = allocateMemory(byteCount);
+    NativeAllocator allocator = NativeAllocator.selectAllocator(byteCount, budget.getLimit());
+    MemorySegment pointer = allocator.allocateMemory(byteCount);
     if (pointer.equals(MemorySegment.NULL)) {
       budget.release(byteCount);
       return null;
@@ -49,7 +40,7 @@ final class NativeBuffer implements AutoCloseable {
     Runnable deallocator =
         () -> {
           if (isFreed.compareAndSet(false, true)) {
-            freeMemory(pointer);
+            allocator.freeMemory(pointer, byteCount);
             budget.release(byteCount);
           }
         };
@@ -65,26 +56,5 @@ final class NativeBuffer implements AutoCloseable {
   @Override
   public void close() {
     deallocator.run();
-  }
-
-  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-  }
-
-  private static MemorySegment allocateMemory(long byteCount) {
-    try {
-      return (MemorySegment) CALLOC.invokeExact(1L, byteCount);
-    } catch (Throwable e) {
-      throw new LinkageError("Cannot call calloc with byteCount=" + byteCount, e);
-    }
-  }
-
-  private static void freeMemory(MemorySegment pointer) {
-    try {
-      FREE.invokeExact(pointer);
-    } catch (Throwable e) {
-      throw new LinkageError("Cannot call free", e);
-    }
   }
 }
