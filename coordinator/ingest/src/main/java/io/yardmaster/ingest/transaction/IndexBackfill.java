@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * own. Entries merge, so a repetition is harmless. Blocks, and is used by one thread.
  */
 public final class IndexBackfill implements AutoCloseable {
-  private static final long CHUNK_BYTES = 4 << 20;
+  private static final long MAX_CHUNK_BYTES = 4 << 20;
+
+  /** The entries of a chunk can take six times its bytes, and must fit a small budget too. */
+  private static final int MIN_CHUNKS_PER_BUDGET = 32;
 
   private final TransactionContext context;
   private final MetadataImage image;
@@ -37,6 +40,7 @@ public final class IndexBackfill implements AutoCloseable {
   private final WriteSchema schema;
   private final RowBuffer buffer;
   private final Reservation memory;
+  private final long chunkBytes;
   private @Nullable LoadTransaction transaction;
 
   public IndexBackfill(
@@ -46,6 +50,7 @@ public final class IndexBackfill implements AutoCloseable {
       Companion index,
       Partition partition) {
     memory = new Reservation(budget);
+    chunkBytes = Math.min(MAX_CHUNK_BYTES, budget.getLimit() / MIN_CHUNKS_PER_BUDGET);
     this.context = context;
     this.image = image;
     this.index = index;
@@ -73,7 +78,7 @@ public final class IndexBackfill implements AutoCloseable {
     buffer.appendRows(partitionId, rows);
     long rowBytes = buffer.getByteCount();
     memory.growTo(rowBytes + IndexWrites.estimateBytes(schema, image, rowBytes));
-    if (rowBytes >= CHUNK_BYTES) {
+    if (rowBytes >= chunkBytes) {
       Chunk chunk = takeChunk();
       if (!chunk.partitionIds().isEmpty()) {
         callTransaction(open -> open.writeChunk(chunk, createDeadline()));
