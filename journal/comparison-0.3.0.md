@@ -74,4 +74,37 @@ Seeds 9201 to 9203, on d0687cd4. The later move of a load's expressions off the 
 | The same: 20,000 loads a minute | 568 / 1,021; 486 / 966; 507 / 1,056 | 502 / 953; 438 / 995; 476 / 1,099 |
 | Panel p99 at 4,000 | 21; 22; 20 | 19; 22; 21 |
 
-The p99 of 1,000 loads is their tenth slowest, and two of three pairs are worse. That needs longer runs on the `customer` profile, which was not run.
+The p99 of 1,000 loads is their tenth slowest, and two of three pairs are worse. The longer runs below did not repeat that.
+
+## Small loads on the later build
+
+[Pairs on shared cores](full-scale-writes.md#small-loads) had shown a p50 that was 28 to 42% higher, and a p99 of up to twice that of 0.3.0. These runs on the idle VM are
+`--profile local --loads-per-minute 4000 --queries-per-second 600 --warm-up-seconds 35 --seconds 30`. No request failed or was refused, and no limiter delayed a load.
+
+| Build | Seed | Loads | Panels | Point queries | Cores: coordinators, nodes | Of the coordinators': workers, compilers | For each load: publish calls, rowsets | Highest rowset count | Host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 9601 | 24.1 / 70 | 5 / 22 | 4 / 15 | 3.8, 1.2 | 0.76, 1.13 | 4.4, 21.5 | 61 | 30 |
+| 6605d0bc | 9601 | 26.4 / 59 | 6 / 21 | 5 / 17 | 4.3, 1.2 | 0.94, 1.17 | 5.3, 21.8 | 32 | 18 |
+| 0.3.0 | 9602 | 23.5 / 68 | 5 / 24 | 4 / 14 | 3.5, 1.1 | 0.77, 1.02 | 4.3, 21.7 | 61 | 18 |
+| 6605d0bc | 9602 | 25.5 / 56 | 6 / 20 | 5 / 16 | 4.1, 1.1 | 0.91, 1.06 | 4.9, 21.8 | 66, rising | 25 |
+| 0.3.0 | 9603 | 21.8 / 49 | 5 / 20 | 4 / 15 | 3.7, 1.2 | 0.74, 0.99 | 4.9, 23.8 | 55 | 11 |
+| 6605d0bc | 9603 | 26.7 / 68 | 6 / 25 | 5 / 19 | 4.7, 1.2 | 1.02, 1.22 | 5.6, 23.9 | 67, rising | 39 |
+
+**The median load p50 is 12% higher, outside the range of 0.3.0, so G16's p50 has lost more than a tenth.** The median load p99 is 13% lower, within that range. The panels' p99 is unchanged, and
+that of point queries is 17 instead of 15 ms. The coordinators use 17% more CPU time, which would explain the larger gap on too few cores. Two runs count as not `sustained`, because their rowset counts had not levelled off after 65 s.
+
+| Mean ms, median of the three runs | prepare | parse | forward | queue | write | commit | publish |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 2.7 | 0.5 | 1.4 | 3.5 | 3.6 | 4.9 | 5.2 |
+| 6605d0bc | 3.5 | 0.5 | 1.5 | 4.2 | 3.8 | 5.4 | 5.6 |
+
+No single phase has the loss, and **nothing was fixed.** There are two suspects.
+
+- **More code for each request.** Each build had one CPU profile of 50 s, on 9 nodes and 12 cores of a shared machine. The release's run was overloaded, so the figures are only hints.
+  `StreamLoader` had 1,171 samples against 807, and statements 3,284 against 2,696, of about 10,000 on the workers. The additions are all small: `StageViews.analyzeStage` 163, `LookUpPlanner` 130, `KeyedSubplans` 107,
+  `EmbeddedTimes` 83, `OwnerCounts` 64, and 58 more in `StreamLoadOptions`. The compilers still use a core during the measurement, and a coordinator has seen only 800 loads
+  when it starts, so the gap may shrink in a longer run.
+- **Moves for heat.** A load publishes as many rowsets as before, but in 14 to 20% more calls, so its partitions are probably on more nodes. This traffic gives the mean node a
+  [load](heat-placement.md#design) of 0.75, far above the lowest threshold, and the profiled cluster logged moves for heat. Comparing with `max_concurrent_moves=0` would settle it.
+
+Not run: the `customer` profile and large data, on which G13 and G16 are defined, runs of 600 s, and higher rates.

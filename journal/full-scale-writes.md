@@ -138,7 +138,7 @@ The last column hardly grows with the rows. One coordinator, which forwards noth
 
 ## Small loads
 
-**They were slower than on 0.3.0 in both pairs, and the cause is not known.** `--profile local --nodes 6`, 4,000 loads a minute and 100 queries a second, 30 s of warm-up and 45 s measured.
+**They were slower than on 0.3.0 in both pairs.** `--profile local --nodes 6`, 4,000 loads a minute and 100 queries a second, 30 s of warm-up and 45 s measured.
 The two builds ran side by side on 6 cores each, which they swapped for the second pair, on a machine at a load average of up to 64.
 
 | Pair | 0.3.0 | This release |
@@ -148,4 +148,4 @@ The two builds ran side by side on 6 cores each, which they swapped for the seco
 | With the default rate, at which `ClusterBacklog` sets the latency | 1,060 / 2,184; 1,116 / 2,101 | 1,196 / 2,230; 1,222 / 2,162 |
 
 Every phase was slower, the read barrier too, and no limiter delayed a load in the first two pairs. That suggests more CPU time on too few cores, and no wait in the write path.
-The cores of each build were not recorded. Repeat it on an idle machine, with those cores and a profile.
+The cores of each build were not recorded. [On an idle machine](comparison-0.3.0.md#small-loads-on-the-later-build), the p50 was 12% higher, the p99 no higher, and the coordinators used 17% more CPU time.
