@@ -119,6 +119,7 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Small gaps in the rules for views](panel-rewrites.md)
 - [The cost of building a view of top rows](top-rows-builds.md)
 - [What EXPLAIN promises about a refresh](explain-cache-modes.md)
+- [Merging the runs of a view by rank](run-merges.md)
 - [Look-up joins](look-up-joins.md)
 - [Key filters](key-filters.md)
 - [Secondary indexes](secondary-indexes.md)
@@ -140,6 +141,7 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Production traffic, and how to check it without its rows](production-traffic.md)
 - [Running the tests in parallel](parallel-tests.md)
 - Independent tests of [the write path](write-path-test.md), [load input](load-input-test.md), [the query path](query-path-test.md) and [jobs](jobs-test.md)
+- Independent tests of [shared redo logs](shared-precommits-test.md), [heat placement](placement-test.md), [the key index](key-index-test.md), [keyed views](keyed-test.md), [cached panels](panels-test.md), [look-ups](look-up-test.md) and [indexes](secondary-indexes-test.md)
 - [Alternating runs against release 0.3.0](comparison-0.3.0.md)
 - [Production traffic on many machines](many-machines.md)
 - [The goals at full size on one machine](goals-on-one-machine.md)

@@ -90,3 +90,7 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 | Two cases of `DeltaStoreTest` start from a loaded table | As strict: they keep their assertions, and now reach the reads that an index from an empty partition avoids. The gap's cause is checked too. |
 | The simulated node compares a missing sequence value as its default | Right by R5. Real nodes agreed with the cache in random loads of tables with such a default. |
 | `Scenario` derives `key_index_bytes` from the node count | It adds cases, and no random draw. |
+
+The checks that changed with secondary indexes are reviewed in [their test](secondary-indexes-test.md).
+
+`RollingUpgradeTest` compares `SHOW PARTITIONS` across both releases, and now leaves out the four columns of heat that 0.3.0 lacks. No one else has checked that change.

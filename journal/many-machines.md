@@ -61,6 +61,7 @@ The p99 is now the second phase of two-phase loads in the peak's checkpoint: 820
 
 **At 333 MB/s the cache is the limit.** Before the peak, each second's median load took 185 to 850 ms, and its median query 35 to 250. The peak of 666 MB/s saturates the coordinators' machines: a read barrier then takes
 180 ms on average over the window, and peers failed 38 probes, each of which moves tables. Every coordinator had about 200 gaps, and its builds scanned 0.6 to 1.4 billion rows in a minute, which kept the nodes busy until the end.
+The gaps themselves explain under 0.1 billion missed rows on each; over a billion were missed while an entry was being built.
 All six held the same 1.3 GB of deltas, so that work does not divide.
 
-Closing the key index's shared memory arenas took 6% of the coordinators' CPU time, because each close interrupts every thread. No local profile had shown that.
+Closing the key index's shared memory arenas took 6% of the coordinators' CPU time, because each close interrupts every thread. No local profile had shown that, and [it is fixed](bugs/key-index-native-memory.md).

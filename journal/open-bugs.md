@@ -21,6 +21,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA5](bugs/ra5.md), RB7, RD2 | A recovery loses later labels, pre-commits, accounts and definitions. | No fix is possible: the nodes hold no trace. | `laterLabelStaysTaken`, `laterPrecommitIsKept`, `laterRevocationIsKept` |
 | [OPERATOR-17](bugs/operator-17.md) | A recovery restores a shorter retention that drops nothing yet. | As for RA5. | `laterRetentionIsKept` |
 | [OPERATOR-24](bugs/operator-24.md) | A survivor that missed only DDL passes for current. | As for RA5. | `refusesAVoterThatMissedOnlyDefinitions` |
+| [Logged pre-commits](bugs/logged-precommit-recovery.md) | **To fix before level 4 is released.** A recovery cannot prove whether one committed after the export, which it could for a staged one. It stops until `--accept`. In UNIQUE and AGGREGATE tables, a repeated commit then loads the rows again unless the operator aborts it. | [The design of a proof](shared-precommits-test.md) needs new records. | none |
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
 | [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | No fix tried: nothing else names a node, and requiring all would let a dead one block the export. | `refusesToEmptyAPartitionOnAnUnnamedNode` |
 | [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | `recognizesPurgedPartitionWithOneReplica` |
@@ -45,6 +46,9 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
 | [Large groups](large-groups.md) | A partition's queue refuses its first load in each second, and any long chunked body, only after parsing it. An owner decodes a forwarded load before it reserves memory for it. | The refusal names no partition. | none |
+| [Indexes](secondary-indexes-test.md) | **To fix before level 4 is released.** A stuck partition of an indexed table stops its other partitions, until it recovers or the index is dropped. Promise 5 names this exception. | The fix needs a new record. | none |
+| [Indexes](bugs/index-fails-loads.md) | A streamed or ungrouped load fails, retryably, if only the index's replicas lose their majority during its write. `SHOW DATA`, `SHOW TABLETS` and `ADMIN CHECK TABLE` omit segments, and `information_schema.statistics` omits indexes. After a recovery, a former build stays `PAUSED` beside the new one. Shared CTEs and most joins use no index. | No fix tried. | none |
+| [Heat moves](bugs/stream-after-heat-moves.md) | A stream fails, retryably, if its coordinator pauses for over 4 s while a move waits for it. Moves that a new master takes over may pause commits. | Shown in the simulator; the second by reading. | none |
 | [INSERT VALUES](full-scale-writes.md) | A row of `INSERT ... VALUES` costs ten times a row of CSV. | It needs a second grammar for literals. | none |
 | [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
@@ -70,8 +74,11 @@ monitoring, and memory estimates that no run has shown to fail.
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | [Cache costs](cache-costs.md) | Upserts of uniformly drawn keys that do not fit the key index are read from the nodes. Past the rate that those reads can follow, panels were slower than scans. | The wait for a rebuild is now limited, but that run was not repeated. | none |
-| [Many machines](many-machines.md) | After a peak that saturates the coordinators, gaps and rebuilds keep panels slow for over a minute. | Every coordinator holds and rebuilds everything. | none |
-| [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction, a panel's queries wait until its run is joined with the dimension again. Top groups over a join cost time for each group. | No fix tried. | none |
+| [Many machines](many-machines.md) | After a peak that saturates the coordinators, panels stayed slow until the run ended. Most scanned rows were of entries that were being built. | Two causes of gaps are fixed, but the run was not repeated. The demand for a lagging entry is counted for that entry alone. | none |
+| [Key index](key-index-test.md) | Upserts with long strings cause gaps and drop the index while the delta logs are full. While an owner fails probes, every peer may fill an index of its own. | The memory estimate ignores string lengths. | none |
+| [Look-ups](look-up-test.md) | One cold start of the selective scenario collapsed, and one run had a partition stay at its version for over 5 s. | Both on an overloaded machine. The first did not recur; the second was not investigated. | none |
+| [Query after moves](bugs/query-after-moves.md) | A query that has returned rows fails if all replicas of a tablet have moved, one to a node that joined after it began. | Found by reading. | none |
+| [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction, a panel's queries wait until its run is joined with the dimension again. Top groups over a join cost time for each group. A join whose derived runs exceed a quarter of the cache is computed again at each refresh. | No fix tried. | none |
 | [Keyed views](keyed-views.md) | They are not copied from peers. At a cold start, a portal's join builds and rejects a view for all customers. | No fix tried. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
@@ -92,6 +99,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
+| [Release archive](shared-precommits-test.md) | It has no third-party notices, and about 45 of its jars contain no licence text. Some BSD licences require one. | No fix tried. | none |
 | **Only before a final cut-over, or with data of earlier releases** | | | |
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit without a redo log regains no lost copy. | No call reads staged rows. | none; `PrecommitDurabilityTest` has the documented behavior |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | none |
