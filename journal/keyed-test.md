@@ -10,6 +10,7 @@ was then shown on the unchanged programs.
 | Nine readers on three coordinators beside three writers, with invariants for whole and acknowledged loads. Partitions were added, dropped, recovered and truncated, columns added, dropped and widened, a table dropped and recovered; one coordinator was paused and one killed. | 32,685 queries; all 983 samples were maintained. No violation. |
 | One key with 700,000 rows, a NULL key with 1.2 million, and 3,000 rows on both sides of a join | Right answers. The first refreshes in 0.1 to 0.3 s, like its scan, and the others scan. `EXPLAIN` said `incremental` for all. |
 | Long strings; slow readers; loads of 9 MB beside 60 readers of 20 views | [KEYED-2](bugs/keyed-2.md), [KEYED-3](bugs/keyed-3.md); nothing |
+| After the fixes, with the new verification: 8,800 more generated comparisons, 25,503 concurrent queries, and `keyedAnswersEqualScans` under load | No difference and no false alert. The test passed with 11 seeds; 8 more were stopped by a time limit after 4 or 5 of their 8 rounds. |
 
 ## Errors can differ
 
