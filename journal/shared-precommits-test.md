@@ -47,3 +47,4 @@ The last row shows that keeping the log until the publication would not close it
 - The loss of each disk in turn, after a recovery, and after a node had missed a write to the log.
 - An only voter's disk from before a logged pre-commit is detected as outdated.
 - The release archive takes zstd-jni with all other jars. `PrivateTmp` gives the systemd unit a writable directory, which RocksDB needs anyway. Neither systemd nor a `noexec` mount was run.
+- Twenty runs each, on a busy machine, of the three new recovery tests, `LoggedPrecommitResourceTest` and the logged case of `PrecommitRepairTest`.
