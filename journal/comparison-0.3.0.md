@@ -104,7 +104,10 @@ No single phase has the loss, and **nothing was fixed.** There are two suspects.
   `StreamLoader` had 1,171 samples against 807, and statements 3,284 against 2,696, of about 10,000 on the workers. The additions are all small: `StageViews.analyzeStage` 163, `LookUpPlanner` 130, `KeyedSubplans` 107,
   `EmbeddedTimes` 83, `OwnerCounts` 64, and 58 more in `StreamLoadOptions`. The compilers still use a core during the measurement, and a coordinator has seen only 800 loads
   when it starts, so the gap may shrink in a longer run.
-- **Moves for heat.** A load publishes as many rowsets as before, but in 14 to 20% more calls, so its partitions are probably on more nodes. This traffic gives the mean node a
-  [load](heat-placement.md#design) of 0.75, far above the lowest threshold, and the profiled cluster logged moves for heat. Comparing with `max_concurrent_moves=0` would settle it.
+- **Moves for heat.** A load publishes as many rowsets as before, but in 14 to 20% more calls, so its partitions are on more nodes. This traffic gives the mean node a
+  [load](heat-placement.md#design) of 0.75, far above the lowest threshold. One pair with the same loads, 1 coordinator and 20 queries a second ran side by side on 12 shared cores, for 45 s with the warm-up.
+  With the defaults it had 126 moves, all for heat, and 5.0 write and 4.5 publish calls for each load. With `max_concurrent_moves=0` it had 4.4 and 4.1, for the same rowsets. So the moves cause most of the added calls.
+  Loads took 137 / 405 against 114 / 323, which is too noisy to give their share of the 12%. The moves lowered the highest rowset count from 58 to 48, so they are a trade-off, and the threshold was left alone.
+  Repeat that pair on an idle machine first.
 
 Not run: the `customer` profile and large data, on which G13 and G16 are defined, runs of 600 s, and higher rates.
