@@ -49,6 +49,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Indexes](secondary-indexes-test.md) | **To fix before level 4 is released.** A stuck partition of an indexed table stops its other partitions, until it recovers or the index is dropped. Promise 5 names this exception. | The fix needs a new record. | none |
 | [Indexes](bugs/index-fails-loads.md) | A streamed or ungrouped load fails, retryably, if only the index's replicas lose their majority during its write. `SHOW DATA`, `SHOW TABLETS` and `ADMIN CHECK TABLE` omit segments, and `information_schema.statistics` omits indexes. After a recovery, a former build stays `PAUSED` beside the new one. Shared CTEs and most joins use no index. | No fix tried. | none |
 | [Heat moves](bugs/stream-after-heat-moves.md) | A stream fails, retryably, if its coordinator pauses for over 4 s while a move waits for it. Moves that a new master takes over may pause commits. | Shown in the simulator; the second by reading. | none |
+| [Small loads](comparison-0.3.0.md#small-loads-on-the-later-build) | Their median is 12% above that of 0.3.0, with 17% more CPU time on the coordinators. The p99 is no higher. | No single phase has the loss. Heat moves are one suspect. | none |
 | [INSERT VALUES](full-scale-writes.md) | A row of `INSERT ... VALUES` costs ten times a row of CSV. | It needs a second grammar for literals. | none |
 | [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
