@@ -80,6 +80,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Look-ups](look-up-test.md) | One cold start of the selective scenario collapsed, and one run had a partition stay at its version for over 5 s. | Both on an overloaded machine. The first did not recur; the second was not investigated. | none |
 | [Query after moves](bugs/query-after-moves.md) | A query that has returned rows fails if all replicas of a tablet have moved, one to a node that joined after it began. | Found by reading. | none |
 | [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction, a panel's queries wait until its run is joined with the dimension again. Top groups over a join cost time for each group. A join whose derived runs exceed a quarter of the cache is computed again at each refresh. | No fix tried. | none |
+| [BI queries](goals-on-one-machine.md#a-repeat-of-the-bi-run) | At G23's rate, one of two runs had a p99 of 2.7 s, mostly from a list over an anti join. | The cause is not known. | none |
 | [Keyed views](keyed-views.md) | They are not copied from peers. At a cold start, a portal's join builds and rejects a view for all customers. A key with half of a table's rows makes a refresh as slow as a scan, while `EXPLAIN` says `incremental`. An overflow in a row that the join excludes fails the scan but not the view. An error in one outer view drops those of its plan. | No fix tried. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
