@@ -21,7 +21,7 @@ An *entry* is (hash of the value, partition id, key). A *segment* is an internal
 | **Segments:** loads write the newest, which lists the partitions that it has entries for | 1 for each segment | 1 | None | With the segment's last partition |
 
 A new partition needs no index object, since it is complete until a commit says otherwise. So automatic, dynamic and temporary partitions, `TRUNCATE`, `REPLACE` and `RECOVER` have no code for indexes.
-The price: the loads of all partitions share the segment's version counter. They therefore join one group, and a transaction that stalls in one partition holds up the others until loads stop writing the segment, after 5 s.
+The price: the loads of all partitions share the segment's version counter. They therefore join one group, and a transaction that stalls in one partition would hold up the others, so [its entries become visible alone](bugs/index-stalls-partitions.md).
 
 A segment has its table's id, and only `MetadataImage.getTableOf` gives it another schema. As a table of its own in `other_table_ids`, it would have needed exceptions in labels, lineages, name checks, gates and two-phase loads.
 

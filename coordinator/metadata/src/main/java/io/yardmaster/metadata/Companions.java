@@ -15,6 +15,10 @@ import java.util.Optional;
  * <i>missed version</i> in each written partition. The companion must not be read for such a
  * partition until a job has caught up. So a writer that does not know a companion costs time, but
  * neither fails nor causes a wrong answer. journal/secondary-indexes.md has the alternatives.
+ *
+ * <p>A transaction's writes to segments become visible with its other writes or, if those are
+ * stuck, before them. So a reader of a segment may find data of a committed version that is not yet
+ * visible in its partition.
  */
 public final class Companions {
   /**

@@ -10,6 +10,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The evidence of which replicas hold the versions of one committed transaction (P1). */
@@ -23,8 +24,10 @@ final class Publication {
     COLLECTING,
     /** Its {@code Visible} record is in flight. */
     PROPOSED,
+    /** A {@code Visible} record for only its segments is in flight. */
+    SEGMENTS_PROPOSED,
     VISIBLE,
-    /** Replay found the evidence outdated, and a new publication has taken over. */
+    /** Its evidence or its writes are outdated, and a new publication has taken over. */
     SUPERSEDED
   }
 
@@ -85,12 +88,9 @@ final class Publication {
       PartitionWrite write = transaction.getPartitions(partitionCursor);
       Partition partition = findPartition(write);
       if (partition != null) {
-        TabletLayout layout = partition.layout();
         int[] buckets = partition.listWrittenBuckets(write);
         for (; bucketCursor < buckets.length; bucketCursor++) {
-          if (!layout.hasMajority(
-              buckets[bucketCursor],
-              slot -> confirmedReplicaIds.contains(layout.getReplicaId(slot)))) {
+          if (!hasMajority(partition, buckets[bucketCursor])) {
             return false;
           }
         }
@@ -98,6 +98,21 @@ final class Publication {
       bucketCursor = 0;
     }
     return true;
+  }
+
+  /** As {@link #hasMajorities()}, for the tablets of one of its writes. */
+  boolean hasMajorities(PartitionWrite write) {
+    updateAcknowledgments();
+    Partition partition = findPartition(write);
+    return partition == null
+        || Arrays.stream(partition.listWrittenBuckets(write))
+            .allMatch(bucket -> hasMajority(partition, bucket));
+  }
+
+  private boolean hasMajority(Partition partition, int bucket) {
+    TabletLayout layout = partition.layout();
+    return layout.hasMajority(
+        bucket, slot -> confirmedReplicaIds.contains(layout.getReplicaId(slot)));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.transaction.Publication.Phase;
+import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.TabletLayout;
@@ -18,6 +19,7 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.Visible;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
@@ -132,6 +134,11 @@ public final class Publisher {
     sendRequests(publication, /* majorityOnly= */ false);
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
+    if (areOnlySegmentsReady(publication)) {
+      masterContext
+          .getCommitGate()
+          .submitVisible(publication.transaction, () -> proposeSegments(publication));
+    }
     if (needsAcknowledgments || !publication.pendingNodeIds.isEmpty()) {
       masterContext.schedule(
           BACKOFF.getDelay(retryCount),
@@ -202,14 +209,7 @@ public final class Publisher {
     while (!candidates.isEmpty()) {
       Publication publication = candidates.remove();
       if (isReady(publication)) {
-        publication.phase = Phase.PROPOSED;
-        Visible.Builder record =
-            Visible.newBuilder()
-                .setTxnId(publication.transaction.getTxnId())
-                .setObservedJournalIndex(publication.observedJournalIndex);
-        masterContext.propose(
-            JournalRecord.newBuilder().setVisible(record),
-            outcome -> finishPublication(publication, outcome));
+        proposeVisible(publication, Phase.PROPOSED);
         for (Publication successor : findNeighbors(publication, 1).toList()) {
           if (tableIds.containsAll(TransactionTables.listIds(successor.transaction))) {
             candidates.add(successor);
@@ -220,6 +220,44 @@ public final class Publisher {
         }
       }
     }
+  }
+
+  private void proposeSegments(Publication publication) {
+    if (areOnlySegmentsReady(publication)) {
+      proposeVisible(publication, Phase.SEGMENTS_PROPOSED);
+    }
+  }
+
+  private void proposeVisible(Publication publication, Phase phase) {
+    publication.phase = phase;
+    Visible.Builder record =
+        Visible.newBuilder()
+            .setTxnId(publication.transaction.getTxnId())
+            .setObservedJournalIndex(publication.observedJournalIndex)
+            .setSegmentsOnly(phase == Phase.SEGMENTS_PROPOSED);
+    masterContext.propose(
+        JournalRecord.newBuilder().setVisible(record),
+        outcome -> finishPublication(publication, outcome));
+  }
+
+  /** Returns whether a stuck transaction can release the loads that share only its segments. */
+  private boolean areOnlySegmentsReady(Publication publication) {
+    if (publication.phase != Phase.COLLECTING
+        || !masterContext.hasElapsed(REPAIR_DELAY, publication.startNanos)
+        || isReady(publication)) {
+      return false;
+    }
+    List<PartitionWrite> writes =
+        publication.transaction.getPartitionsList().stream()
+            .filter(write -> Companions.isSegmentWrite(write))
+            .filter(write -> publication.findPartition(write) != null)
+            .toList();
+    return !writes.isEmpty()
+        && writes.stream()
+            .allMatch(
+                write ->
+                    !publicationsByVersion.containsKey(VersionKey.of(write, -1))
+                        && publication.hasMajorities(write));
   }
 
   private boolean isReady(Publication publication) {
@@ -242,9 +280,14 @@ public final class Publisher {
     transaction
         .getPartitionsList()
         .forEach(write -> publicationsByVersion.remove(VersionKey.of(write, 0)));
-    if (!MasterContext.isAccepted(outcome)) {
+    if (!MasterContext.isAccepted(outcome) || publication.phase == Phase.SEGMENTS_PROPOSED) {
       publication.phase = Phase.SUPERSEDED;
-      publish(transaction);
+      UnfinishedTransaction remainder =
+          masterContext.getImage().unfinishedTransactions().get(transaction.getTxnId());
+      if (remainder != null) {
+        publish(remainder.getStatus());
+      }
+      findNeighbors(publication, 1).toList().forEach(this::proposeIfReady);
       return;
     }
     publication.phase = Phase.VISIBLE;

@@ -140,9 +140,12 @@ record TransactionReplay(MetadataDelta delta) {
         ErrorCode.CONFLICT,
         "A node registered after the evidence for txnId=%d",
         txnId);
+    if (record.getSegmentsOnly()) {
+      delta.toImage().requireFeature(Feature.COMPANIONS, "An index");
+    }
     for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
       Partition partition = delta.partitions.get(write.getPartitionId());
-      if (partition != null) {
+      if (partition != null && (Companions.isSegmentWrite(write) || !record.getSegmentsOnly())) {
         require(
             partition.visibleVersion() + 1 == write.getVersion(),
             ErrorCode.CONFLICT,
@@ -177,6 +180,12 @@ record TransactionReplay(MetadataDelta delta) {
                 Duration.ofMillis(delta.timeMillis - transaction.getStatus().getTimeMillis())));
         new KeyDeletionReplay(delta).markVisible(write);
       }
+    }
+    if (record.getSegmentsOnly()) {
+      putUnfinished(
+          transaction.toBuilder()
+              .setStatus(Companions.removeSegmentWrites(transaction.getStatus())));
+      return;
     }
     delta.removeTransaction(txnId);
     new PrecommitRedoLogReplay(delta).purgeRedoLog(txnId);

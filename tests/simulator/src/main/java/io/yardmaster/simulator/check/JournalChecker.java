@@ -26,6 +26,7 @@ import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.Visible;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.PartitionVersion;
@@ -162,7 +163,7 @@ final class JournalChecker {
               before.partitions().isEmpty()
                   ? "feature level: raised without data"
                   : "feature level: raised with data");
-      case VISIBLE -> checkAtomicVisibility(record.getVisible().getTxnId());
+      case VISIBLE -> checkAtomicVisibility(record.getVisible());
       case REPLICA_CHANGE -> checkReplicaChange(before, record.getReplicaChange());
       default -> {}
     }
@@ -417,15 +418,29 @@ final class JournalChecker {
     }
   }
 
-  private void checkAtomicVisibility(long txnId) {
+  private void checkAtomicVisibility(Visible record) {
+    long txnId = record.getTxnId();
     for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
       Partition partition = image.partitions().get(write.getPartitionId());
+      if (partition == null) {
+        continue;
+      }
+      long excess = partition.visibleVersion() - write.getVersion();
+      // A segment may be ahead of the partitions that it serves, and never behind.
+      boolean isExpected =
+          Companions.isSegment(partition)
+              ? excess >= 0
+              : record.getSegmentsOnly() ? excess < 0 : excess == 0;
       scheduler.checkRule(
-          partition == null || partition.visibleVersion() == write.getVersion(),
+          isExpected,
           Rule.S6,
-          "txnId=%d is visible, but not its %s",
-          txnId,
+          "After %s, visibleVersion=%d does not match %s",
+          record,
+          partition.visibleVersion(),
           write);
+    }
+    if (record.getSegmentsOnly()) {
+      scheduler.incrementCounter("visible: segments only");
     }
   }
 
