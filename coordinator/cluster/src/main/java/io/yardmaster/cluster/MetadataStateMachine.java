@@ -6,6 +6,7 @@ import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.history.KeyValueStore;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.history.TransactionStore;
@@ -49,6 +50,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile MetadataImage sampledImage = MetadataImage.EMPTY;
   private volatile ColumnHistory columnHistory = new ColumnHistory(0, /* command= */ null);
+  private volatile ReplicaIndex replicaIndex = ReplicaIndex.EMPTY;
   private volatile long maxLevelOneIndex;
   private long sampledIntervalNumber;
 
@@ -62,6 +64,13 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   public MetadataImage getImage() {
     return image;
+  }
+
+  /** Returns the index of {@code pinnedImage}, which it derives from the last one returned. */
+  public ReplicaIndex getReplicaIndex(MetadataImage pinnedImage) {
+    ReplicaIndex index = replicaIndex.withImage(pinnedImage);
+    replicaIndex = index;
+    return index;
   }
 
   /**

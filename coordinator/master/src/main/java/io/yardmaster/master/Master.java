@@ -12,6 +12,7 @@ import io.yardmaster.cluster.LocalMetadataView;
 import io.yardmaster.cluster.MasterChannel;
 import io.yardmaster.cluster.MasterMethods;
 import io.yardmaster.cluster.MetadataDigester;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
@@ -57,6 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class Master implements LeadershipListener {
   private static final Logger logger = LoggerFactory.getLogger(Master.class);
   private static final Duration RESTART_DELAY = Duration.ofMillis(100);
+  private static final Duration REPLICA_INDEX_INTERVAL = Duration.ofSeconds(1);
 
   private interface Handler<S, Q, R> {
     void handleRequest(S service, Q request, CompletableFuture<R> reply);
@@ -138,7 +140,20 @@ public final class Master implements LeadershipListener {
                 ownAddress, heartbeat::getLiveCoordinators, peerHealth::checkHealth, loop),
             environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
+    master.updateReplicaIndex();
     return cluster;
+  }
+
+  /** Runs on every coordinator, so that a new master need not index the whole image first. */
+  private void updateReplicaIndex() {
+    MetadataStateMachine stateMachine = environment.stateMachine();
+    environment
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              var _ = stateMachine.getReplicaIndex(stateMachine.getImage());
+              environment.loop().schedule(REPLICA_INDEX_INTERVAL, this::updateReplicaIndex);
+            });
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Setting;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
@@ -80,6 +81,11 @@ public final class MasterContext {
   /** Returns the committed state. Node commands follow from it alone, never from proposals (S2). */
   public MetadataImage getImage() {
     return journalWriter.getImage();
+  }
+
+  /** Returns the index of {@link #getImage}. */
+  public ReplicaIndex getReplicaIndex() {
+    return environment.stateMachine().getReplicaIndex(getImage());
   }
 
   /** Returns an upper bound of the journal indexes that were applied at feature level 1. */

@@ -1,6 +1,5 @@
 package io.yardmaster.master.placement;
 
-import com.google.common.collect.Collections2;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.context.MasterContext;
@@ -9,7 +8,6 @@ import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Placement;
@@ -67,13 +65,6 @@ public final class ReplicaPlacer {
     random = new SplittableRandom(masterContext.getEnvironment().random().nextLong());
     highWatermarkPercent = masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
     lastChangeNanos = masterContext.nanoTime() - SETTLE_TIME.toNanos();
-  }
-
-  /** Counts the replicas on each node, without the short-lived redo logs of pre-commits. */
-  public static Long2IntOpenHashMap countReplicas(MetadataImage image) {
-    return countReplicas(
-        Collections2.filter(
-            image.partitions().values(), partition -> !PrecommitRedoLogs.isRedoLog(partition)));
   }
 
   /** Counts the replicas of {@code partitions} on each node. */
@@ -261,7 +252,7 @@ public final class ReplicaPlacer {
 
   /** Discards all adjustments, so that the counts are those of the committed image. */
   public void resetReplicaCounts() {
-    replicaCounts = countReplicas(masterContext.getImage());
+    replicaCounts = masterContext.getReplicaIndex().copyReplicaCounts();
   }
 
   /** Corrects the estimates after purges and refused commands, unless they are more recent. */
@@ -320,7 +311,7 @@ public final class ReplicaPlacer {
 
   private Long2IntOpenHashMap getReplicaCounts() {
     if (replicaCounts == null) {
-      replicaCounts = countReplicas(masterContext.getImage());
+      replicaCounts = masterContext.getReplicaIndex().copyReplicaCounts();
     }
     return replicaCounts;
   }

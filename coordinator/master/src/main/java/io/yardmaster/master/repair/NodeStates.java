@@ -18,6 +18,14 @@ final class NodeStates {
     destinationCount = Sets.difference(liveNodeIds, drainingNodeIds).size();
   }
 
+  boolean isAlive(long nodeId) {
+    return liveNodeIds.contains(nodeId);
+  }
+
+  boolean isDraining(long nodeId) {
+    return drainingNodeIds.contains(nodeId);
+  }
+
   /** Returns whether a tablet needs another voter, whether or not it can get one. */
   boolean lacksVoter(TabletLayout layout, int bucket) {
     int voterCount = 0;

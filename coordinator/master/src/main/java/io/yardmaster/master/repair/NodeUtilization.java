@@ -2,9 +2,11 @@ package io.yardmaster.master.repair;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -27,28 +29,29 @@ final class NodeUtilization {
   private double weight;
 
   private NodeUtilization(
-      MetadataImage image, List<StorageNode> nodes, ToDoubleFunction<Partition> getReplicaLoad) {
+      MetadataImage image,
+      List<StorageNode> nodes,
+      LongToDoubleFunction getLevel,
+      ToDoubleFunction<Partition> getReplicaLoad) {
     this.getReplicaLoad = getReplicaLoad;
-    for (Partition partition : image.partitions().values()) {
-      double replicaLoad = getReplicaLoad.applyAsDouble(partition);
-      for (int slot = 0; replicaLoad > 0 && slot < partition.layout().getSlotCount(); slot++) {
-        long nodeId = partition.layout().getNodeId(slot);
-        levelsByNodeId.addTo(nodeId, replicaLoad);
-      }
+    for (long nodeId : image.nodes().keySet()) {
+      levelsByNodeId.put(nodeId, getLevel.applyAsDouble(nodeId));
     }
     meanLevel =
         nodes.stream().mapToDouble(node -> levelsByNodeId.get(node.getId())).average().orElse(0);
   }
 
-  static NodeUtilization ofReplicaCounts(MetadataImage image, List<StorageNode> nodes) {
-    return new NodeUtilization(image, nodes, _ -> 1).tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
+  static NodeUtilization ofReplicaCounts(ReplicaIndex index, List<StorageNode> nodes) {
+    return new NodeUtilization(index.getImage(), nodes, index::getReplicaCount, _ -> 1)
+        .tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
   }
 
   /** Loaded rows stand in for size. */
-  static NodeUtilization ofRowCounts(MetadataImage image, List<StorageNode> nodes) {
+  static NodeUtilization ofRowCounts(ReplicaIndex index, List<StorageNode> nodes) {
     return new NodeUtilization(
-            image,
+            index.getImage(),
             nodes,
+            index::getRowCount,
             partition -> (double) partition.rowCount() / partition.layout().getBucketCount())
         .tolerateAroundMean(ROW_COUNT_TOLERANCE, MIN_SIGNIFICANT_ROW_COUNT);
   }

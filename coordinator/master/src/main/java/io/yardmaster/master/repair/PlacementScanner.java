@@ -6,7 +6,7 @@ import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,6 +40,7 @@ public final class PlacementScanner {
   private final HeatMonitor heatMonitor;
 
   // Used by one scan at a time.
+  private final MisplacedTabletFinder finder = new MisplacedTabletFinder();
   private final CopyBudget copyBudget = new CopyBudget();
 
   private MetadataImage previousImage;
@@ -65,7 +65,8 @@ public final class PlacementScanner {
   }
 
   private void scanCluster() {
-    MetadataImage image = masterContext.getImage();
+    ReplicaIndex index = masterContext.getReplicaIndex();
+    MetadataImage image = index.getImage();
     long startNanos = masterContext.nanoTime();
     LongSet drainingNodeIds =
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isDraining).toList());
@@ -74,7 +75,7 @@ public final class PlacementScanner {
     Optional<Rebalancer.ClusterView> rebalancerView =
         Optional.of(
                 new Rebalancer.ClusterView(
-                    image,
+                    index,
                     placer.listCandidates(true),
                     placer.listMoveDestinations(),
                     placer.listSaturatedNodeIds(),
@@ -88,7 +89,7 @@ public final class PlacementScanner {
     previousWrittenRowCount = writtenRowCount;
     previousImage = image;
     masterContext.computeInBackground(
-        () -> scanImage(image, liveNodeIds, drainingNodeIds, rebalancerView, startNanos),
+        () -> scanImage(index, liveNodeIds, drainingNodeIds, rebalancerView, startNanos),
         scan -> {
           placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
           dropDecommissionedNodes(scan.replicaCounts());
@@ -121,26 +122,17 @@ public final class PlacementScanner {
   }
 
   private ScanResult scanImage(
-      MetadataImage image,
+      ReplicaIndex index,
       LongSet liveNodeIds,
       LongSet drainingNodeIds,
       Optional<Rebalancer.ClusterView> rebalancerView,
       long seed) {
-    List<TabletKey> misplacedTablets = new ArrayList<>();
-    int underReplicatedCount = 0;
-    NodeStates nodeStates = new NodeStates(liveNodeIds, drainingNodeIds);
-    for (Partition partition : image.partitions().values()) {
-      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
-        underReplicatedCount += nodeStates.lacksVoter(partition.layout(), bucket) ? 1 : 0;
-        if (nodeStates.isMisplaced(partition.layout(), bucket)) {
-          misplacedTablets.add(new TabletKey(partition.id(), bucket));
-        }
-      }
-    }
+    MisplacedTabletFinder.Findings findings =
+        finder.findTablets(index, new NodeStates(liveNodeIds, drainingNodeIds));
     return new ScanResult(
-        misplacedTablets,
-        underReplicatedCount,
-        ReplicaPlacer.countReplicas(image),
+        findings.misplacedTablets(),
+        findings.underReplicatedCount(),
+        index.copyReplicaCounts(),
         rebalancerView.map(view -> Rebalancer.planMoves(view, copyBudget, seed)).orElse(List.of()));
   }
 

@@ -6,7 +6,9 @@ import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ final class Rebalancer {
 
   // A round looks at samples, so that its time does not grow with partitions times nodes.
   private static final int SAMPLED_PARTITION_COUNT = 512;
+  private static final int DRAWN_PARTITION_COUNT = 4 * SAMPLED_PARTITION_COUNT;
   private static final int SAMPLED_DESTINATION_COUNT = 16;
   private static final int SAMPLED_FULL_GROUP_COUNT = 128;
 
@@ -59,14 +62,18 @@ final class Rebalancer {
    * @param usageLimitPercents by id of each live node, the lowest disk usage limit that it meets
    */
   record ClusterView(
-      MetadataImage image,
+      ReplicaIndex index,
       List<StorageNode> liveNodes,
       List<StorageNode> destinations,
       LongSet saturatedNodeIds,
       LongSet exhaustedNodeIds,
       Map<Long, Double> usageLimitPercents,
       HeatMap heat,
-      int groupSize) {}
+      int groupSize) {
+    MetadataImage image() {
+      return index.getImage();
+    }
+  }
 
   /**
    * @param isRequired whether the move improves failure domains, a full disk or replica counts
@@ -99,8 +106,8 @@ final class Rebalancer {
     List<StorageNode> destinations = cluster.destinations();
     loads = new NodeLoads(image, cluster.heat(), cluster.liveNodes());
     loads.addForecasts(image, cluster.heat());
-    replicaCounts = NodeUtilization.ofReplicaCounts(image, destinations);
-    rowCounts = NodeUtilization.ofRowCounts(image, destinations);
+    replicaCounts = NodeUtilization.ofReplicaCounts(cluster.index(), destinations);
+    rowCounts = NodeUtilization.ofRowCounts(cluster.index(), destinations);
     cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
     fullNodeIds.addAll(liveNodeIds);
     destinations.forEach(node -> fullNodeIds.remove(node.getId()));
@@ -141,7 +148,7 @@ final class Rebalancer {
 
   private List<Partition> samplePartitions() {
     List<Partition> partitions =
-        cluster.image().partitions().values().stream()
+        drawPartitions()
             .filter(partition -> partition.created() && !PrecommitRedoLogs.isRedoLog(partition))
             .filter(
                 partition ->
@@ -150,6 +157,27 @@ final class Rebalancer {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(partitions, random);
     return partitions.subList(0, Math.min(partitions.size(), SAMPLED_PARTITION_COUNT));
+  }
+
+  /** Returns all partitions of a small cluster, and otherwise random ones of random live nodes. */
+  private Stream<Partition> drawPartitions() {
+    MetadataImage image = cluster.image();
+    if (image.partitions().size() <= DRAWN_PARTITION_COUNT) {
+      return image.partitions().values().stream();
+    }
+    List<LongList> partitionIdsByNode =
+        cluster.liveNodes().stream()
+            .map(node -> cluster.index().listPartitionIds(node.getId()))
+            .filter(partitionIds -> !partitionIds.isEmpty())
+            .toList();
+    return partitionIdsByNode.isEmpty()
+        ? Stream.empty()
+        : random
+            .ints(DRAWN_PARTITION_COUNT, 0, partitionIdsByNode.size())
+            .mapToObj(partitionIdsByNode::get)
+            .map(partitionIds -> partitionIds.getLong(random.nextInt(partitionIds.size())))
+            .distinct()
+            .map(image::getPartition);
   }
 
   /** Replaces one holder of {@code group} if that lowers the cost, and returns whether it did. */

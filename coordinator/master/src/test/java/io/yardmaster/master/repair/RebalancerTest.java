@@ -11,6 +11,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -36,7 +37,7 @@ class RebalancerTest {
 
     MetadataImage balanced = rebalance(image, 6, HeatMap.EMPTY);
 
-    assertThat(List.copyOf(ReplicaPlacer.countReplicas(balanced).values()))
+    assertThat(List.copyOf(ReplicaPlacer.countReplicas(balanced.partitions().values()).values()))
         .hasSize(6)
         .allSatisfy(count -> assertThat(count).isBetween(114, 126));
     assertThat(balanced.partitions().values())
@@ -94,7 +95,9 @@ class RebalancerTest {
     assertThat(List.of(4L, 5L, 6L))
         .allSatisfy(
             nodeId ->
-                assertThat(ReplicaPlacer.countReplicas(balanced).get((long) nodeId))
+                assertThat(
+                        ReplicaPlacer.countReplicas(balanced.partitions().values())
+                            .get((long) nodeId))
                     .isEqualTo(BUCKET_COUNT));
   }
 
@@ -222,7 +225,7 @@ class RebalancerTest {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
     return Rebalancer.planMoves(
         new Rebalancer.ClusterView(
-            image,
+            ReplicaIndex.EMPTY.withImage(image),
             nodes,
             nodes.subList(0, destinationCount),
             LongSet.of(),
