@@ -8,7 +8,7 @@ standaloneIndex: indexDefinition EOF;
 writeStatement
   : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
   | createViewStatement | alterTableStatement | accountStatement | clusterStatement | jobStatement
-  | indexStatement
+  | indexStatement | cancelAlterStatement
   ;
 
 readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
@@ -211,9 +211,15 @@ propertyList: '(' (property (',' property)*)? ')';
 property: key=STRING_LITERAL '=' constantValue;
 
 alterTableStatement
-  : 'ALTER' 'TABLE' qualifiedName (definitionChange (',' definitionChange)* | tableChange (',' tableChange)*)
+  : 'ALTER' 'TABLE' qualifiedName
+    (definitionChange (',' definitionChange)* propertiesClause? | tableChange (',' tableChange)*)
   | 'CREATE' 'INDEX' ifNotExists? index=identifier 'ON' qualifiedName indexOptions
   | 'DROP' 'INDEX' ifExists? index=identifier 'ON' qualifiedName
+  ;
+
+cancelAlterStatement
+  : 'CANCEL' 'ALTER' 'TABLE' 'COLUMN' 'FROM' qualifiedName
+    ('(' ids+=INTEGER_LITERAL (',' ids+=INTEGER_LITERAL)* ')')?
   ;
 
 indexStatement
@@ -222,17 +228,22 @@ indexStatement
   ;
 
 definitionChange
-  : 'ADD' 'COLUMN' ( columnDefinition (first='FIRST' | 'AFTER' after=identifier)?
+  : 'ADD' 'COLUMN' ( columnDefinition columnPosition?
                    | '(' columnDefinition (',' columnDefinition)* ')')           #addColumns
   | 'DROP' 'COLUMN' identifier                                                   #dropColumn
   | 'ADD' indexDefinition                                                        #addIndex
   | 'DROP' 'INDEX' ifExists? identifier                                          #dropIndex
   | 'RENAME' 'COLUMN' name=identifier 'TO'? newName=identifier                   #renameColumn
   | 'MODIFY' 'COLUMN' identifier commentClause                                   #modifyColumnComment
-  | 'MODIFY' 'COLUMN' columnDefinition                                           #modifyColumn
+  | 'MODIFY' 'COLUMN' columnDefinition columnPosition?                           #modifyColumn
+  | 'ORDER' 'BY' identifierList                                                  #orderColumns
+  | 'MODIFY' 'DISTRIBUTION' distributionClause                                   #modifyDistribution
+  | partitionSelection? distributionClause                                       #redistribute
   | 'MODIFY' commentClause                                                       #modifyComment
   | 'SET' propertyList                                                           #setProperties
   ;
+
+columnPosition: 'FIRST' | 'AFTER' after=identifier;
 
 tableChange
   : 'ADD' temporary='TEMPORARY'? (partitionDefinition | 'PARTITIONS' partitionSeries)
@@ -241,6 +252,8 @@ tableChange
   | 'REPLACE' replaced=partitionSelection 'WITH' 'TEMPORARY' replacements=partitionSelection
     force='FORCE'? propertiesClause?                                             #replacePartitions
   | 'DROP' 'PARTITION' ifExists? identifier force='FORCE'?                       #dropPartition
+  | 'MODIFY' 'PARTITION' (identifier | identifierList | '(' '*' ')')
+    'SET' propertyList                                                           #modifyPartitions
   | 'RENAME' 'PARTITION' name=identifier 'TO'? newName=identifier                #renamePartition
   | 'RENAME' 'TO'? identifier                                                    #renameTable
   | 'REPLACE' 'WITH' 'TABLE' identifier propertiesClause?                        #replaceTable

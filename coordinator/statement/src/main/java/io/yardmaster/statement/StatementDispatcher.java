@@ -33,6 +33,7 @@ import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.command.ClusterStatements;
 import io.yardmaster.statement.command.CreateViewStatement;
 import io.yardmaster.statement.command.JobStatements;
+import io.yardmaster.statement.command.RewriteStatements;
 import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.read.QueryRunner;
@@ -208,6 +209,8 @@ final class StatementDispatcher {
           AccountStatements.executeStatement(account, context, credentialCodec);
       case SqlParser.IndexStatementContext index ->
           new IndexStatements(context, parser).executeStatement(index);
+      case SqlParser.CancelAlterStatementContext cancel ->
+          new RewriteStatements(context).cancelRewrite(cancel);
       case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }

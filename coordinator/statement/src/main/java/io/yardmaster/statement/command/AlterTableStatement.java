@@ -1,5 +1,6 @@
 package io.yardmaster.statement.command;
 
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
@@ -20,6 +21,7 @@ import io.yardmaster.sql.grammar.SqlParser.TableChangeContext;
 import io.yardmaster.sql.grammar.SqlParser.ToggleIndexesContext;
 import io.yardmaster.statement.definition.DefinitionEditor;
 import io.yardmaster.statement.definition.PartitionDecoder;
+import io.yardmaster.statement.definition.RewriteRequest;
 import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
@@ -30,6 +32,7 @@ import io.yardmaster.statement.support.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** ALTER TABLE. Changes of the definition are one command, and the others a {@link ClauseBatch}. */
 public final class AlterTableStatement {
@@ -63,6 +66,9 @@ public final class AlterTableStatement {
                 .build(),
             parser,
             context.getStartTime().atZone(context.getVariables().getTimeZone()));
+    Map<String, String> properties = Clauses.decodeProperties(statement.propertiesClause());
+    properties.remove("timeout"); // A change has no deadline.
+    Clauses.refuseProperties(properties);
     statement.definitionChange().forEach(editor::applyChange);
     if (statement.indexOptions() != null) {
       editor.addIndex(
@@ -81,6 +87,11 @@ public final class AlterTableStatement {
     IndexStatements indexes = new IndexStatements(context, parser);
     TableDefinition definition =
         indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
+    Optional<RewriteRequest> rewrite = editor.findRewrite(definition);
+    if (rewrite.isPresent()) {
+      new RewriteStatements(context).startRewrite(name, table, rewrite.get());
+      return;
+    }
     context.executeCommand(
         Command.newBuilder()
             .addResolvedTables(name.toResolvedTable(table.id()))
@@ -105,6 +116,7 @@ public final class AlterTableStatement {
       case SqlParser.ReplacePartitionsContext replace -> replacePartitions(replace);
       case RenameTableContext rename ->
           renameTable(TableName.checkNewName(decodeIdentifier(rename.identifier())));
+      case SqlParser.ModifyPartitionsContext _ -> throw createUnsupportedError("MODIFY PARTITION");
       case ToggleIndexesContext _ -> {} // Dumps have it. Every load maintains the indexes.
       default -> replaceTable((ReplaceTableContext) change);
     }

@@ -2,9 +2,11 @@ package io.yardmaster.statement.definition;
 
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -14,17 +16,19 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
-import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Distribution;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AddColumnsContext;
 import io.yardmaster.sql.grammar.SqlParser.ColumnDefinitionContext;
+import io.yardmaster.sql.grammar.SqlParser.ColumnPositionContext;
 import io.yardmaster.sql.grammar.SqlParser.DefinitionChangeContext;
 import io.yardmaster.sql.grammar.SqlParser.DropColumnContext;
 import io.yardmaster.sql.grammar.SqlParser.ModifyColumnCommentContext;
@@ -36,13 +40,19 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies ALTER TABLE's changes to a definition. Nodes cannot rewrite data, so only the changes
- * that self-describing rowsets absorb are possible (R5).
+ * Applies ALTER TABLE's changes to a definition, and notes those that need a rewrite because
+ * self-describing rowsets cannot absorb them (R5).
  */
 public final class DefinitionEditor {
   static final int MAX_COLUMN_COUNT = 2_048;
@@ -52,6 +62,10 @@ public final class DefinitionEditor {
   private final TableDefinition.Builder table;
   private final SqlTextParser parser;
   private final ZonedDateTime now;
+  private final Map<Integer, Integer> sourceColumnIds = new HashMap<>();
+  private final List<String> rewriteCauses = new ArrayList<>();
+  private List<String> rewrittenPartitionNames = List.of();
+  private boolean changesBuckets;
 
   public DefinitionEditor(TableDefinition definition, SqlTextParser parser, ZonedDateTime now) {
     this.table = definition.toBuilder();
@@ -63,10 +77,24 @@ public final class DefinitionEditor {
     return table.build();
   }
 
+  /** Returns the rewrite that the changes need, if any, towards {@code target}. */
+  public Optional<RewriteRequest> findRewrite(TableDefinition target) {
+    return rewriteCauses.stream()
+        .findFirst()
+        .map(
+            cause ->
+                new RewriteRequest(
+                    target,
+                    Map.copyOf(sourceColumnIds),
+                    changesBuckets,
+                    rewrittenPartitionNames,
+                    cause));
+  }
+
   public void applyChange(DefinitionChangeContext change) {
     switch (change) {
       case AddColumnsContext add ->
-          add.columnDefinition().forEach(column -> addColumn(column, findInsertionIndex(add)));
+          add.columnDefinition().forEach(column -> addColumn(column, add.columnPosition()));
       case DropColumnContext drop -> dropColumn(decodeIdentifier(drop.identifier()));
       case SqlParser.AddIndexContext add ->
           addIndex(
@@ -77,7 +105,10 @@ public final class DefinitionEditor {
           dropIndex(decodeIdentifier(drop.identifier()), drop.ifExists() != null);
       case RenameColumnContext rename ->
           renameColumn(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
-      case ModifyColumnContext modify -> modifyColumn(modify.columnDefinition());
+      case ModifyColumnContext modify -> modifyColumn(modify);
+      case SqlParser.OrderColumnsContext order ->
+          orderColumns(decodeIdentifiers(order.identifierList()));
+      case SqlParser.RedistributeContext redistribute -> redistribute(redistribute);
       case ModifyColumnCommentContext modify ->
           table
               .getColumnsBuilder(getVisibleColumnIndex(decodeIdentifier(modify.identifier())))
@@ -151,17 +182,24 @@ public final class DefinitionEditor {
     }
   }
 
-  private int findInsertionIndex(AddColumnsContext syntax) {
-    if (syntax.after != null) {
-      return getVisibleColumnIndex(decodeIdentifier(syntax.after)) + 1;
-    }
-    return syntax.first != null ? 0 : Tables.getVisibleColumns(table).size();
+  private int findIndex(ColumnPositionContext position) {
+    return position.after == null ? 0 : getVisibleColumnIndex(decodeIdentifier(position.after)) + 1;
   }
 
-  private void addColumn(ColumnDefinitionContext syntax, int index) {
+  private void addColumn(ColumnDefinitionContext syntax, @Nullable ColumnPositionContext position) {
     ColumnDefinition column = ColumnDecoder.decodeColumn(syntax, DefinitionOrigin.NEW);
-    if (syntax.key != null || index < table.getKeyColumnCount()) {
-      throw createUnsupportedError("Adding key column '%s'".formatted(column.getName()));
+    int keyColumnCount = table.getKeyColumnCount();
+    int lastIndex = syntax.key != null ? keyColumnCount : Tables.getVisibleColumns(table).size();
+    int index = position == null ? lastIndex : findIndex(position);
+    checkValid(
+        index <= lastIndex, "Key column '%s' must precede the value columns", column.getName());
+    checkValid(
+        syntax.key != null || index >= keyColumnCount,
+        "Column '%s' would precede a key column: add it with KEY, or after the key columns",
+        column.getName());
+    if (syntax.key != null) {
+      rewriteCauses.add("Adding key column '%s'".formatted(column.getName()));
+      table.setKeyColumnCount(keyColumnCount + 1);
     }
     if (column.getDefaultCurrentTimestamp()) {
       column = setStoredDefaultToNow(column);
@@ -223,33 +261,90 @@ public final class DefinitionEditor {
         names -> Lists.transform(names, other -> other.equalsIgnoreCase(name) ? newName : other));
   }
 
-  private void modifyColumn(ColumnDefinitionContext syntax) {
-    // The statement must repeat the stored default.
+  private void modifyColumn(ModifyColumnContext syntax) {
     ColumnDefinition.Builder modified =
-        ColumnDecoder.decodeColumn(syntax, DefinitionOrigin.STORED).toBuilder();
+        ColumnDecoder.decodeColumn(syntax.columnDefinition(), DefinitionOrigin.STORED).toBuilder();
     int index = getVisibleColumnIndex(modified.getName());
     ColumnDefinition current = table.getColumns(index);
+    if (syntax.columnDefinition().key != null && index >= table.getKeyColumnCount()) {
+      throw createUnsupportedError("Making value column '%s' a key".formatted(current.getName()));
+    }
     modified.getColumnBuilder().setColumnId(current.getColumn().getColumnId());
     if (modified.getDefaultCurrentTimestamp() && Tables.hasAddedTime(current)) {
       modified.getColumnBuilder().setDefaultValue(current.getColumn().getDefaultValue());
     }
-    boolean keepsLength =
-        modified.getMaxLength() == 0
-            || (current.getMaxLength() > 0 && modified.getMaxLength() >= current.getMaxLength());
-    boolean becomesKey = syntax.key != null && index >= table.getKeyColumnCount();
-    if (!modified.getColumn().equals(current.getColumn())
-        || (current.getDefaultCurrentTimestamp() && !modified.getDefaultCurrentTimestamp())
-        || (ColumnValues.holdsJson(modified) && !ColumnValues.holdsJson(current))
-        || !keepsLength
-        || becomesKey
-        || modified.getDatetimePrecision() < current.getDatetimePrecision()) {
-      throw createError(
-          ErrorCode.NOT_SUPPORTED,
-          "MODIFY COLUMN '%s' is supported only to widen a string or a DATETIME precision, or to change the comment; the rest must stay %s. Storage nodes cannot convert stored values: pause the loads, copy the rows to a new table with INSERT ... SELECT, and use ALTER TABLE ... REPLACE WITH TABLE, which fails if a load was missed",
-          current.getName(),
-          TablePrinter.formatColumn(current));
-    }
     table.setColumns(index, modified);
+    if (ColumnChange.classifyChange(current, modified.build()) == ColumnChange.REWRITE) {
+      rewriteCauses.add(
+          "Changing column %s to %s"
+              .formatted(
+                  TablePrinter.formatColumn(current), TablePrinter.formatColumn(modified.build())));
+      assignNewId(index);
+    }
+    checkKeyModel(table, index);
+    if (syntax.columnPosition() != null) {
+      List<String> names = new ArrayList<>(Tables.getNames(Tables.getVisibleColumns(table)));
+      int newIndex = findIndex(syntax.columnPosition());
+      names.add(newIndex > index ? newIndex - 1 : newIndex, names.remove(index));
+      orderColumns(names);
+    }
+  }
+
+  /** A column_id never changes its definition (R5). */
+  private void assignNewId(int index) {
+    Column.Builder column = table.getColumnsBuilder(index).getColumnBuilder();
+    int oldId = column.getColumnId();
+    int newId = table.getNextColumnId();
+    column.setColumnId(newId);
+    table.setNextColumnId(newId + 1);
+    sourceColumnIds.put(newId, requireNonNullElse(sourceColumnIds.remove(oldId), oldId));
+    TableDecoder.replaceColumnId(table, oldId, newId);
+  }
+
+  /** Takes all visible columns, or else the new sort key of a DUPLICATE KEY table. */
+  private void orderColumns(List<String> names) {
+    List<ColumnDefinition> keyColumns = List.copyOf(Tables.getKeyColumns(table));
+    Set<ColumnDefinition> columns = new LinkedHashSet<>();
+    for (String name : names) {
+      checkValid(
+          columns.add(table.getColumns(getVisibleColumnIndex(name))),
+          "Column '%s' is given twice",
+          name);
+    }
+    boolean isSortKey = names.size() < Tables.getVisibleColumns(table).size();
+    checkValid(
+        !isSortKey || table.getKeyModel() == KeyModel.DUPLICATE,
+        "ORDER BY must list every column of a %s KEY table",
+        table.getKeyModel());
+    columns.addAll(table.getColumnsList());
+    table.clearColumns().addAllColumns(columns);
+    if (isSortKey) {
+      table.setKeyColumnCount(names.size());
+      IntStream.range(0, names.size()).forEach(index -> checkKeyModel(table, index));
+    } else {
+      checkValid(
+          Tables.getKeyColumns(table).containsAll(keyColumns),
+          "The key columns %s must precede the value columns",
+          Tables.getNames(keyColumns));
+    }
+    if (!Tables.getKeyColumns(table).equals(keyColumns)) {
+      rewriteCauses.add("Changing the order of the key");
+    }
+  }
+
+  private void redistribute(SqlParser.RedistributeContext syntax) {
+    Distribution distribution = TableDecoder.decodeDistribution(syntax.distributionClause(), table);
+    rewrittenPartitionNames = Clauses.decodePartitionNames(syntax.partitionSelection());
+    checkValid(
+        rewrittenPartitionNames.isEmpty()
+            || (syntax.getParent().getRuleContexts(DefinitionChangeContext.class).size() == 1
+                && distribution
+                    .getColumnIdsList()
+                    .equals(table.getDistribution().getColumnIdsList())),
+        "DISTRIBUTED BY for named partitions can change only their bucket count, in a statement of its own");
+    table.setDistribution(distribution);
+    changesBuckets = true;
+    rewriteCauses.add("Changing the distribution of existing partitions");
   }
 
   private void setProperties(Map<String, String> properties) {

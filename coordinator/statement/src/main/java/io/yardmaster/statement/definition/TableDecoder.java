@@ -161,6 +161,28 @@ public final class TableDecoder {
         .build();
   }
 
+  /** Updates the references to a column that got a new id, and checks that it still suits them. */
+  static void replaceColumnId(TableDefinition.Builder table, int oldId, int newId) {
+    if (table.getPartitioning().getColumnIdsList().contains(oldId)) {
+      throw createUnsupportedError("Changing the type, default or NULL of a partition column");
+    }
+    int distributionIndex = table.getDistribution().getColumnIdsList().indexOf(oldId);
+    if (distributionIndex >= 0) {
+      table.getDistributionBuilder().setColumnIds(distributionIndex, newId);
+      var _ =
+          resolveRoutingColumns(
+              "Distribution", Tables.getNames(Tables.getDistributionColumns(table)), table);
+    }
+    int indexPosition = table.getIndexedColumnIdsList().indexOf(oldId);
+    if (indexPosition >= 0) {
+      table.setIndexedColumnIds(indexPosition, newId);
+    }
+    if (table.hasSequenceColumnId() && table.getSequenceColumnId() == oldId) {
+      table.setSequenceColumnId(newId);
+      setSequenceColumn(table, Tables.findSequenceColumn(table).orElseThrow().getName());
+    }
+  }
+
   static int parseBucketCount(String text) {
     int bucketCount = requireNonNullElse(Ints.tryParse(text), 0);
     checkValid(
@@ -329,20 +351,24 @@ public final class TableDecoder {
           ColumnTypes.describeType(type).setName(sequenceName).setHidden(true).build());
     }
     if (sequenceName != null) {
-      int index = Tables.getColumnIndex(table, sequenceName);
-      Column column = table.getColumns(index).getColumn();
-      checkValid(
-          table.getKeyModel() == KeyModel.UNIQUE
-              && index >= table.getKeyColumnCount()
-              && (Types.isInteger(column.getType()) || Types.isTemporal(column.getType())),
-          "Sequence column '%s' must be an integer, DATE or DATETIME value column of a UNIQUE KEY table",
-          sequenceName);
-      table.setSequenceColumnId(column.getColumnId());
+      setSequenceColumn(table, sequenceName);
     }
     if (origin == DefinitionOrigin.STORED) {
       TableProperties.removeDynamicReplicationFactor(properties);
     }
     TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);
+  }
+
+  private static void setSequenceColumn(TableDefinition.Builder table, String sequenceName) {
+    int index = Tables.getColumnIndex(table, sequenceName);
+    Column column = table.getColumns(index).getColumn();
+    checkValid(
+        table.getKeyModel() == KeyModel.UNIQUE
+            && index >= table.getKeyColumnCount()
+            && (Types.isInteger(column.getType()) || Types.isTemporal(column.getType())),
+        "Sequence column '%s' must be an integer, DATE or DATETIME value column of a UNIQUE KEY table",
+        sequenceName);
+    table.setSequenceColumnId(column.getColumnId());
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDefinitionTest {
-  private final SqlTextParser parser = new SqlTextParser();
+  private static final SqlTextParser PARSER = new SqlTextParser();
 
   @ParameterizedTest
   @ValueSource(
@@ -111,8 +111,9 @@ class TableDefinitionTest {
         "DROP COLUMN __DORIS_DELETE_SIGN__",
         "ADD COLUMN d INT FIRST",
         "ADD COLUMN d INT NOT NULL",
-        "MODIFY COLUMN b VARCHAR(7)",
-        "MODIFY COLUMN b VARCHAR(9) NOT NULL",
+        "MODIFY COLUMN c STRING",
+        "ORDER BY (b, a, c)",
+        "ORDER BY (a, c)",
         "RENAME COLUMN b C",
         "SET ('replication_num' = '1')"
       })
@@ -151,27 +152,31 @@ class TableDefinitionTest {
         .isEqualTo(additions);
   }
 
-  private TableDefinition alterTable(String definition, String changes) {
+  private static TableDefinition alterTable(String definition, String changes) {
+    return editTable(definition, changes).getDefinition();
+  }
+
+  static DefinitionEditor editTable(String definition, String changes) {
     DefinitionEditor editor =
         new DefinitionEditor(
             decodeTable("CREATE TABLE t " + definition).getDefinition(),
-            parser,
+            PARSER,
             Instant.EPOCH.atZone(ZoneOffset.UTC));
     parseStatement("ALTER TABLE t " + changes)
         .alterTableStatement()
         .definitionChange()
         .forEach(editor::applyChange);
-    return editor.getDefinition();
+    return editor;
   }
 
-  private Command.CreateTable decodeTable(String sql) {
+  private static Command.CreateTable decodeTable(String sql) {
     return TableDecoder.decodeTable(
         new TableName("freight", "t"),
         parseStatement(sql).createTableStatement().tableDefinition());
   }
 
-  private WriteStatementContext parseStatement(String sql) {
-    return parser.parse(SqlText.tokenize(sql), SqlParser::standaloneStatement).writeStatement();
+  private static WriteStatementContext parseStatement(String sql) {
+    return PARSER.parse(SqlText.tokenize(sql), SqlParser::standaloneStatement).writeStatement();
   }
 
   private static String printTable(Command.CreateTable command) {
