@@ -40,7 +40,8 @@ sessionStatement
   : 'USE' qualifiedName                                                          #useDatabase
   | 'SET' variableScope? 'TRANSACTION' transactionMode (',' transactionMode)*    #setTransaction
   | 'SET' variableAssignment (',' variableAssignment)*                           #setVariables
-  | ('BEGIN' 'WORK'? | 'START' 'TRANSACTION' transactionMode?)                   #beginTransaction
+  | ('BEGIN' 'WORK'? | 'START' 'TRANSACTION' transactionMode?)
+    ('WITH' 'LABEL' label=nameOrString)?                                         #beginTransaction
   | ('COMMIT' | rollback='ROLLBACK') 'WORK'?                                     #endTransaction
   | ('LOCK' 'TABLES' tableLock (',' tableLock)* | 'UNLOCK' 'TABLES')             #lockTables
   | 'SYNC'                                                                       #noOperation

@@ -43,6 +43,12 @@ public final class IngestSettings {
           "5s",
           "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.");
 
+  public static final Setting<Duration> TRANSACTION_TIMEOUT =
+      Setting.ofDuration(
+          "transaction_timeout",
+          "10m",
+          "Time after its last INSERT at which a transaction that began with BEGIN is rolled back.");
+
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
           "max_automatic_partitions",
@@ -71,6 +77,7 @@ public final class IngestSettings {
           MAX_JOURNALED_LOAD_BYTES,
           MAX_LOGGED_LOAD_BYTES,
           MAX_LOAD_QUEUE_DELAY,
+          TRANSACTION_TIMEOUT,
           MAX_DELETE_PREDICATE_BYTES_PER_NODE,
           DELETE_PREDICATE_RELEASE_DELAY,
           MAX_AUTOMATIC_PARTITIONS);

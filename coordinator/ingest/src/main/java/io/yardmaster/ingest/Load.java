@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,28 +146,18 @@ public final class Load implements AutoCloseable {
    * row that does not fit the table. Blocks while partitions are created or replicas are behind.
    */
   public void appendRows(Batch rows) {
-    int sliceRowCount = getMaxBatchRowCount();
-    for (int start = 0; start < rows.getRowCount(); start += sliceRowCount) {
-      // Rows can share one long string, which their conversion copies for each.
-      forEachSlice(
-          rows.slice(start, Math.min(rows.getRowCount(), start + sliceRowCount)),
-          this::appendSlice);
-    }
+    RowSlices.convertRows(converter, rows, this::appendConvertedRows);
   }
 
-  private void appendSlice(Batch slice) {
-    long firstRowNumber = converter.getRowCount() + 1;
-    RowSelection selection =
-        new RowSelection(
-            (row, reason) -> {
-              throw new YardmasterException(
-                  ErrorCode.INVALID_DATA, "Row %d: %s".formatted(firstRowNumber + row, reason));
-            });
-    List<InputColumn> columns =
-        IntStream.range(0, slice.getColumnCount())
-            .<InputColumn>mapToObj(index -> new InputColumn.Computed(slice.getColumn(index)))
-            .toList();
-    appendConvertedRows(convertRows(slice.getRowCount(), columns, selection), selection);
+  /** Adds rows that another converter of the same schema has returned. */
+  void appendValidatedRows(Batch rows) {
+    forEachSlice(
+        rows,
+        slice -> {
+          RowSelection selection = RowSlices.createSelection(converter);
+          converter.countRows(slice.getRowCount());
+          appendConvertedRows(slice, selection);
+        });
   }
 
   /** Returns the account to which the caller adds what it holds for reading the input. */
@@ -176,12 +165,9 @@ public final class Load implements AutoCloseable {
     return memory;
   }
 
-  /** Returns how many rows to convert at once: a short input row can become a very wide one. */
+  /** Returns how many rows to convert at once. */
   public int getMaxBatchRowCount() {
-    return Math.clamp(
-        LoadMemory.MIN_CHUNK_BYTES / Long.BYTES / converter.getSchema().columns().size(),
-        1,
-        Batch.TARGET_ROW_COUNT);
+    return RowSlices.getMaxRowCount(converter);
   }
 
   /**

@@ -91,6 +91,11 @@ final class LoadMemoryPool {
     return reservation;
   }
 
+  /** For rows that wait for a client. They may use only {@link Headroom#SPARE}. */
+  Reservation createIdleReservation() {
+    return new Reservation(budget);
+  }
+
   long getReservedBytes() {
     return budget.getUsedAmount();
   }

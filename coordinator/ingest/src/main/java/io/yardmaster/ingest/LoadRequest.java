@@ -48,6 +48,10 @@ public record LoadRequest(
   private static final Pattern LABEL_PATTERN = Pattern.compile("[-_A-Za-z0-9:]{1,128}");
 
   public LoadRequest {
+    checkLabel(label);
+  }
+
+  public static void checkLabel(String label) {
     if (!LABEL_PATTERN.matcher(label).matches()) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,

@@ -15,6 +15,7 @@ import io.yardmaster.ingest.group.OverloadedPartitions;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
+import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
 import io.yardmaster.ingest.row.PartitionCreator;
@@ -24,6 +25,7 @@ import io.yardmaster.ingest.transaction.BacklogExchange;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
+import io.yardmaster.ingest.transaction.JointCommit;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -35,6 +37,7 @@ import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +63,7 @@ public final class LoadService {
   private final SecondPhaseCommitter secondPhaseCommitter;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
+  private final ExplicitCommitter explicitCommitter;
   private final LoadMetrics metrics;
   private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
 
@@ -117,6 +121,7 @@ public final class LoadService {
     partitionCreator =
         new PartitionCreator(
             cluster, cluster.settings().get(IngestSettings.MAX_AUTOMATIC_PARTITIONS));
+    explicitCommitter = new ExplicitCommitter(this, context);
   }
 
   /** Returns the deadline and time slices for reading the input of {@code request}. */
@@ -126,6 +131,36 @@ public final class LoadService {
 
   /** Starts a load, which the caller must close. */
   public Load beginLoad(LoadRequest request) {
+    return beginLoad(request, createLabel(request), lookup, dispatcher);
+  }
+
+  /** Starts the load of {@code request}'s label, with the names that {@code names} has resolved. */
+  Load beginLoad(LoadRequest request, LoadLabel names) {
+    return beginLoad(
+        request, names.toBuilder().setLabel(request.label()).build(), lookup, dispatcher);
+  }
+
+  /** Starts a load that commits as one part of {@code joint}. */
+  Load beginPart(LoadRequest request, LoadLabel label, JointCommit joint) {
+    KeyLookup partLookup =
+        new KeyLookup(
+            context.withSink(joint), lookup.scanner(), lookup.memory(), lookup.sumScanner());
+    return beginLoad(
+        request,
+        label,
+        partLookup,
+        load ->
+            new ValidatingLoadWriter(partLookup, load.schema(), load.options(), Optional.empty())
+                .commit(load.rows(), load.label(), load::deadlineNanos));
+  }
+
+  /** Starts a transaction of several statements, which the caller must close. */
+  public ExplicitTransaction beginTransaction(String label) {
+    return new ExplicitTransaction(this, memoryPool, partitionCreator, explicitCommitter, label);
+  }
+
+  private Load beginLoad(
+      LoadRequest request, LoadLabel loadLabel, KeyLookup loadLookup, LoadCommitter committer) {
     Instant now = Instant.ofEpochMilli(context.loop().currentTimeMillis());
     RowConverter converter = new RowConverter(request, now);
 
@@ -150,11 +185,11 @@ public final class LoadService {
     long startNanos = context.loop().nanoTime();
     return new Load(
         request,
-        createLabel(request),
+        loadLabel,
         converter,
         router,
-        lookup,
-        dispatcher,
+        loadLookup,
+        committer,
         new TwoPhaseRows(precommitStore, memory, request.commitOptions().twoPhase()),
         memory,
         (result, failure) -> {
@@ -218,7 +253,7 @@ public final class LoadService {
         "writeBytes", context.writes().getReservedBytes());
   }
 
-  private LoadLabel createLabel(LoadRequest request) {
+  LoadLabel createLabel(LoadRequest request) {
     NameResolution resolution =
         request.resolution() != null
             ? request.resolution()

@@ -6,6 +6,7 @@ import static io.yardmaster.sql.Syntax.getSourceText;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.ExplicitTransaction;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
@@ -46,8 +47,10 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.write.InsertStatements;
 import io.yardmaster.statement.write.PredicateBudget;
+import io.yardmaster.statement.write.TransactionStatements;
 import io.yardmaster.statement.write.UpdateStatements;
 import java.util.List;
+import java.util.Optional;
 
 /** Parses a statement and hands it to the class that executes it. Thread-safe. */
 final class StatementDispatcher {
@@ -99,7 +102,9 @@ final class StatementDispatcher {
     sessionStatements.applyVariableHints(context);
     // A query drops its trees once it is planned; other statements keep them while they run.
     if (context.getText().isQuery()) {
-      return queries.sendResult(context, planQuery(context), sink);
+      QueryPlan plan = planQuery(context);
+      context.checkReadsNoUncommittedRows(plan.root());
+      return queries.sendResult(context, plan, sink);
     }
     return context
         .getParseTreeMemory()
@@ -125,11 +130,19 @@ final class StatementDispatcher {
       context.beginRead();
       return readStatements.executeStatement(statement.readStatement(), context, sink);
     }
+    if (statement.sessionStatement() instanceof SqlParser.EndTransactionContext end
+        && end.rollback == null) {
+      Optional<ExplicitTransaction> transaction = context.getSession().findWritingTransaction();
+      if (transaction.isPresent()) {
+        return TransactionStatements.commitTransaction(transaction.get(), context);
+      }
+    }
     if (statement.sessionStatement() != null) {
       sessionStatements.executeStatement(statement.sessionStatement(), context);
       return StatementResult.EMPTY;
     }
     context.beginWrite();
+    TransactionStatements.checkWrite(statement.writeStatement(), context.getSession());
     if (!isClusterSetup(statement.writeStatement())) {
       context.getImageWithoutBarrier().requireNoPendingAdoption();
     }

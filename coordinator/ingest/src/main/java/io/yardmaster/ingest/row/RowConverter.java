@@ -90,6 +90,11 @@ public final class RowConverter {
     return rowCount.get();
   }
 
+  /** Counts rows that were converted earlier. */
+  public void countRows(int count) {
+    rowCount.addAndGet(count);
+  }
+
   /** Returns {@code count} rows. Those that are rejected hold arbitrary values. */
   public Batch convertRows(int count, List<InputColumn> input, RowSelection selection) {
     rowCount.addAndGet(count);

@@ -100,7 +100,7 @@ public final class LoadTransaction {
   }
 
   public static CompletableFuture<Long> allocateTxnId(TransactionContext context) {
-    CompletableFuture<Long> allocation = context.cluster().master().allocateTxnId().copy();
+    CompletableFuture<Long> allocation = context.sink().allocateTxnId().copy();
     if (!allocation.isDone()) {
       context.loop().schedule(context.commitTimeout(), () -> allocation.cancel(false));
     }
@@ -324,8 +324,7 @@ public final class LoadTransaction {
   public static CompletableFuture<Outcome> proposeCommit(
       TransactionContext context, Commit commit, long deadlineNanos) {
     return context
-        .cluster()
-        .master()
+        .sink()
         .commit(
             commit, Comparators.max(context.getRemainingTime(deadlineNanos), MIN_COMMIT_TIMEOUT))
         .exceptionally(

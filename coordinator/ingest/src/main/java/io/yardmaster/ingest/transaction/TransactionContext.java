@@ -30,7 +30,8 @@ public record TransactionContext(
     WriteResources writes,
     Duration commitTimeout,
     Duration publishTimeout,
-    Duration precommitTimeout) {
+    Duration precommitTimeout,
+    CommitSink sink) {
 
   /** Fewer bytes of rows take less time to process than to hand to another thread. */
   private static final long MIN_WORKER_BYTES = 64 * 1024;
@@ -46,7 +47,22 @@ public record TransactionContext(
         new WriteResources(admission),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
-        cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT));
+        cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT),
+        new CommitSink.Direct(cluster.master()));
+  }
+
+  public TransactionContext withSink(CommitSink otherSink) {
+    return new TransactionContext(
+        cluster,
+        loop,
+        workers,
+        guard,
+        limiter,
+        writes,
+        commitTimeout,
+        publishTimeout,
+        precommitTimeout,
+        otherSink);
   }
 
   public MetadataImage getImage() {

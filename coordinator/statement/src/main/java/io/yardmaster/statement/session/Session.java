@@ -6,21 +6,26 @@ import io.yardmaster.admission.Reservation;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.ExplicitTransaction;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one connection. Its own thread changes it; any thread may list or kill it. */
 public final class Session {
-  /** What the client believes about transactions. In fact every statement commits by itself. */
+  /** Outside BEGIN and COMMIT every statement commits by itself, whatever the client believes. */
   enum TransactionMode {
     NONE,
-    /** After BEGIN. Writes are refused, since they could not be atomic together. */
+    /** After BEGIN. INSERTs wait for the COMMIT, and other writes are refused. */
     EXPLICIT,
+    /** Writes are refused until the next COMMIT or ROLLBACK. */
+    READ_ONLY,
     /** After a write without autocommit. ROLLBACK fails, since it cannot undo that write. */
     WRITTEN
   }
@@ -36,6 +41,11 @@ public final class Session {
   private volatile boolean closed;
   private SessionVariables variables;
   private TransactionMode transactionMode = TransactionMode.NONE;
+  private @Nullable String transactionLabel;
+
+  /** From the first INSERT after BEGIN. */
+  private volatile @Nullable ExplicitTransaction transaction;
+
   private boolean expectsMysqlDatabase;
   private boolean assumesWriteLock;
 
@@ -92,11 +102,59 @@ public final class Session {
   public void endTransaction(boolean rollback) {
     TransactionMode mode = transactionMode;
     transactionMode = TransactionMode.NONE;
+    closeTransaction();
     if (rollback && mode == TransactionMode.WRITTEN) {
       throw new YardmasterException(
           ErrorCode.NOT_SUPPORTED,
           "ROLLBACK of writes is not supported: each one committed when it returned, even with autocommit=0");
     }
+  }
+
+  public boolean isAfterBegin() {
+    return transactionMode == TransactionMode.EXPLICIT;
+  }
+
+  /**
+   * Returns the transaction that BEGIN has started, which the first call creates from its label.
+   */
+  public synchronized ExplicitTransaction openTransaction(
+      Function<String, ExplicitTransaction> factory) {
+    ExplicitTransaction opened = transaction;
+    if (opened == null) {
+      opened =
+          factory.apply(transactionLabel == null ? UUID.randomUUID().toString() : transactionLabel);
+      transaction = opened;
+    }
+    if (closed) {
+      opened.close();
+    }
+    return opened;
+  }
+
+  /** Returns the transaction that a COMMIT would have to commit. */
+  public Optional<ExplicitTransaction> findWritingTransaction() {
+    return Optional.ofNullable(transaction).filter(ExplicitTransaction::hasWrites);
+  }
+
+  /** Throws if the transaction has rows, which {@code statement} would commit in MySQL. */
+  void requireNoUncommittedRows(String statement) {
+    if (findWritingTransaction().isPresent()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_TRANSACTION_STATE,
+          "Cannot run %s in a transaction that has written rows; send COMMIT or ROLLBACK first"
+              .formatted(statement));
+    }
+  }
+
+  void beginTransaction(TransactionMode mode, @Nullable String label) {
+    closeTransaction();
+    transactionMode = mode;
+    transactionLabel = label;
+  }
+
+  private synchronized void closeTransaction() {
+    Optional.ofNullable(transaction).ifPresent(ExplicitTransaction::close);
+    transaction = null;
   }
 
   /** Returns the text of the running statement, without passwords. */
@@ -147,6 +205,8 @@ public final class Session {
   synchronized void markClosed() {
     closed = true;
     variableMemory.release();
+    // It stays the session's, so that a COMMIT that was already sent fails.
+    Optional.ofNullable(transaction).ifPresent(ExplicitTransaction::close);
     cancelStatement();
   }
 

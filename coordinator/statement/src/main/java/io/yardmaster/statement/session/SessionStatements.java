@@ -13,6 +13,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.TextCodec;
+import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.SyntaxTreeBuilder;
@@ -72,15 +73,19 @@ public final class SessionStatements {
       case SetTransactionContext set ->
           set.transactionMode()
               .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
-      case BeginTransactionContext _ -> session.setTransactionMode(TransactionMode.EXPLICIT);
+      case BeginTransactionContext begin -> beginTransaction(begin, session);
       case EndTransactionContext end -> session.endTransaction(end.rollback != null);
-      case SqlParser.LockTablesContext lock -> TableLocks.replaceLocks(lock.tableLock(), session);
+      case SqlParser.LockTablesContext lock -> {
+        session.requireNoUncommittedRows("LOCK TABLES or UNLOCK TABLES");
+        TableLocks.replaceLocks(lock.tableLock(), session);
+      }
       case SqlParser.NoOperationContext _ -> {} // Every read is current.
       case KillContext kill -> killSession(kill, context);
       default -> throw createUnsupportedError(statement.start.getText());
     }
     if (context.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)
         && !session.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)) {
+      session.requireNoUncommittedRows("SET autocommit = 1");
       session.endTransaction(/* rollback= */ false); // An implicit COMMIT, as in MySQL.
     }
     session.setVariables(context.getVariables());
@@ -168,6 +173,21 @@ public final class SessionStatements {
     return constant.value() == null ? "" : TextCodec.format(constant.value(), constant.type());
   }
 
+  private static void beginTransaction(BeginTransactionContext statement, Session session) {
+    session.requireNoUncommittedRows("BEGIN");
+    String label = statement.label == null ? null : Clauses.decodeNameOrString(statement.label);
+    if (label != null) {
+      LoadRequest.checkLabel(label);
+    }
+    // SET TRANSACTION READ ONLY applies to the next transaction.
+    boolean isReadOnly =
+        statement.transactionMode() == null
+            ? session.getTransactionMode() == TransactionMode.READ_ONLY
+            : statement.transactionMode().readOnly != null;
+    session.beginTransaction(
+        isReadOnly ? TransactionMode.READ_ONLY : TransactionMode.EXPLICIT, label);
+  }
+
   private static void setTransactionMode(
       @Nullable VariableScopeContext scope, TransactionModeContext mode, StatementContext context) {
     refuseGlobalScope(isGlobal(scope));
@@ -189,7 +209,8 @@ public final class SessionStatements {
             ErrorCode.INVALID_TRANSACTION_STATE,
             "Cannot set READ ONLY in a transaction that has written rows; send COMMIT first");
       }
-      context.getSession().setTransactionMode(TransactionMode.EXPLICIT); // Until the next COMMIT.
+      context.getSession().requireNoUncommittedRows("SET TRANSACTION READ ONLY");
+      context.getSession().beginTransaction(TransactionMode.READ_ONLY, /* label= */ null);
     }
   }
 

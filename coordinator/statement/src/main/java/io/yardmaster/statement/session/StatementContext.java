@@ -3,6 +3,7 @@ package io.yardmaster.statement.session;
 import static io.yardmaster.sql.Syntax.decodeName;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.RequestControl;
@@ -10,10 +11,12 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.ExplicitTransaction;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -23,8 +26,11 @@ import io.yardmaster.statement.session.Session.TransactionMode;
 import io.yardmaster.statement.support.TableName;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,10 +238,25 @@ public final class StatementContext implements AutoCloseable {
       throw new YardmasterException(
           ErrorCode.INVALID_TRANSACTION_STATE, "Cannot write while transaction_read_only=1");
     }
-    if (session.getTransactionMode() == TransactionMode.EXPLICIT) {
+    if (session.getTransactionMode() == TransactionMode.READ_ONLY) {
       throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "A write between BEGIN and COMMIT is not supported: each statement is its own transaction");
+          ErrorCode.INVALID_TRANSACTION_STATE, "Cannot write in a READ ONLY transaction");
+    }
+  }
+
+  /** Throws if {@code plan} reads a table with uncommitted rows of this session, which it lacks. */
+  public void checkReadsNoUncommittedRows(LogicalPlan plan) {
+    ExplicitTransaction transaction = session.findWritingTransaction().orElse(null);
+    if (transaction == null) {
+      return;
+    }
+    Set<LogicalPlan> visited = Sets.newIdentityHashSet();
+    for (Deque<LogicalPlan> pending = new ArrayDeque<>(List.of(plan)); !pending.isEmpty(); ) {
+      LogicalPlan node = pending.pop();
+      if (node instanceof LogicalPlan.Scan scan && transaction.writesTable(scan.tableId())) {
+        throw ExplicitTransaction.createRefusal("Reading a table that the transaction has written");
+      }
+      node.getInputs().stream().filter(visited::add).forEach(pending::push);
     }
   }
 
@@ -269,7 +290,7 @@ public final class StatementContext implements AutoCloseable {
     session.endStatement(keepsWarnings ? session.getWarnings() : warnings);
   }
 
-  Session getSession() {
+  public Session getSession() {
     return session;
   }
 

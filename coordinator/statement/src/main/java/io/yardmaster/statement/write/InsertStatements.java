@@ -271,6 +271,7 @@ public final class InsertStatements {
         "The query has %d columns, expected %d",
         plan.columns().size(),
         request.columns().size());
+    context.checkReadsNoUncommittedRows(plan.root());
     try (QueryResult result = queries.openResult(context, plan)) {
       return SqlLoads.loadRows(loads, request, result::nextBatch, context);
     }

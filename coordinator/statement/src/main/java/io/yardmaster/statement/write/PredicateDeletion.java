@@ -96,7 +96,7 @@ final class PredicateDeletion {
       return Optional.of(
           SqlLoads.awaitCommit(
               loads.deleteRows(request, new Chunk.Deletion(predicate, predicates)),
-              request,
+              request.label(),
               0,
               context));
     } finally {

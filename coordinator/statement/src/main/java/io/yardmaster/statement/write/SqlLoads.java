@@ -100,6 +100,9 @@ final class SqlLoads {
       Supplier<@Nullable Batch> source,
       Optional<RewriteValidator> validator,
       StatementContext context) {
+    if (context.getSession().isAfterBegin()) {
+      return TransactionStatements.insertRows(loads, request, source, context);
+    }
     context.getTrace().setLoad(request);
     try (Load load = loads.beginLoad(request)) {
       validator.ifPresent(load::setReadValidator);
@@ -108,16 +111,13 @@ final class SqlLoads {
         load.appendRows(batch);
         rowCount += batch.getRowCount();
       }
-      return awaitCommit(load.commit(), request, rowCount, context);
+      return awaitCommit(load.commit(), request.label(), rowCount, context);
     }
   }
 
   /** Ignores cancellation, because the client must learn the true outcome. */
   static StatementResult awaitCommit(
-      CompletableFuture<LoadResult> commit,
-      LoadRequest request,
-      long rowCount,
-      StatementContext context) {
+      CompletableFuture<LoadResult> commit, String label, long rowCount, StatementContext context) {
     LoadResult result;
     try {
       result = Futures.await(commit);
@@ -128,19 +128,18 @@ final class SqlLoads {
       context.markRowsCommitted(); // They may be, so a ROLLBACK must not report success.
       throw new YardmasterException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "The statement may still take effect; check with SHOW TRANSACTION WHERE label = '%1$s'. Until that finds it, repeat an INSERT only WITH LABEL `%1$s`. %2$s"
-              .formatted(request.label(), e.getMessage()),
+          "The statement may still take effect; check with SHOW TRANSACTION WHERE label = '%1$s'. Until that finds it, repeat an INSERT or a transaction only WITH LABEL `%1$s`. %2$s"
+              .formatted(label, e.getMessage()),
           e);
     }
     if (result.duplicate()) {
-      throw new YardmasterException(
-          ErrorCode.LABEL_EXISTS, result.describeDuplicate(request.label()));
+      throw new YardmasterException(ErrorCode.LABEL_EXISTS, result.describeDuplicate(label));
     }
     context.markRowsCommitted();
     return new StatementResult(
         rowCount,
         "{'label':'"
-            + request.label()
+            + label
             + "', 'status':'"
             + result.state()
             + "', 'txnId':'"
