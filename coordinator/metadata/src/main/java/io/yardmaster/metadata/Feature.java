@@ -142,6 +142,9 @@ public enum Feature {
   /** Tables have {@link Companions}, such as indexes, which commits maintain. */
   COMPANIONS(4),
 
+  /** Nodes have zones, and the command {@code ModifyNodes}. */
+  ZONES(4),
+
   /** Heartbeats carry the scanned rows of partitions, and their replies the heat. */
   PARTITION_HEAT(4),
 

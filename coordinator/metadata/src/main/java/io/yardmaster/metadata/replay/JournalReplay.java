@@ -243,6 +243,7 @@ public final class JournalReplay {
           new RetainedPredicateReplay(delta).releasePredicates(command.getReleasePredicates());
       case SET_SUM_BOUND -> new SumBoundReplay(delta).setMeasuredBound(command.getSetSumBound());
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
+      case MODIFY_NODES -> nodes.modifyNodes(command.getModifyNodes());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case FINALIZE_CUT_OVER -> new ImportReplay(delta).finalizeCutOver();

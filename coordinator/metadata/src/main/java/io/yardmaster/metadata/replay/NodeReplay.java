@@ -5,6 +5,7 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
@@ -21,6 +22,9 @@ import java.util.function.UnaryOperator;
 /** Adds, registers (S3) and drops storage nodes. */
 record NodeReplay(MetadataDelta delta) {
   void addNodes(Command.AddNodes command) {
+    if (!command.getZone().isEmpty()) {
+      delta.toImage().requireFeature(Feature.ZONES, "tag.zone");
+    }
     for (String address : command.getAddressesList()) {
       require(
           isValidAddress(address),
@@ -37,6 +41,19 @@ record NodeReplay(MetadataDelta delta) {
               .setId(delta.allocateIds(1))
               .setAddress(address)
               .setRack(command.getRack())
+              .setZone(command.getZone())
+              .build());
+    }
+  }
+
+  void modifyNodes(Command.ModifyNodes command) {
+    delta.toImage().requireFeature(Feature.ZONES, "ALTER SYSTEM MODIFY BACKEND");
+    for (String address : command.getAddressesList()) {
+      StorageNode node = getNode(address);
+      delta.putNode(
+          node.toBuilder()
+              .setRack(command.hasRack() ? command.getRack() : node.getRack())
+              .setZone(command.hasZone() ? command.getZone() : node.getZone())
               .build());
     }
   }
