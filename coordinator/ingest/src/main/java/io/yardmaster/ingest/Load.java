@@ -26,6 +26,7 @@ import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.StreamBatch;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -53,7 +54,6 @@ public final class Load implements AutoCloseable {
   }
 
   private final LoadRequest request;
-  private final LoadLabel label;
   private final PartitionRouter router;
   private final TransactionContext context;
   private final KeyLookup lookup;
@@ -69,6 +69,7 @@ public final class Load implements AutoCloseable {
   private final CommitOptions ownCommitOptions;
 
   private final LongSet partitionIds = new LongOpenHashSet(2);
+  private LoadLabel label;
   private RowConverter converter;
   private RowBuffer buffer;
   private long removedRowCount;
@@ -126,6 +127,11 @@ public final class Load implements AutoCloseable {
    */
   public void setReadValidator(ReadValidator validator) {
     openStream().getWriter().setReadValidator(validator);
+  }
+
+  /** Makes the offsets of {@code batch}, instead of the label, decide whether the load commits. */
+  public void setStreamBatch(StreamBatch batch) {
+    label = label.toBuilder().setStreamBatch(batch).build();
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */

@@ -8,6 +8,7 @@ import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
@@ -27,7 +28,6 @@ final class JobRunner {
   private static final Logger logger = LoggerFactory.getLogger(JobRunner.class);
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(100), 2, Duration.ofSeconds(10));
-  private static final int MAX_MESSAGE_LENGTH = 2_000;
 
   private final ClusterContext cluster;
   private final Map<String, JobKind> kinds;
@@ -148,7 +148,7 @@ final class JobRunner {
 
     /** The update has the step's precondition, so a former runner cannot fail the job either. */
     private void handleFailure(Job job, StepContext context, YardmasterException failure) {
-      String cause = Ascii.truncate(failure.getMessage(), MAX_MESSAGE_LENGTH, "...");
+      String cause = Ascii.truncate(failure.getMessage(), Jobs.MAX_MESSAGE_LENGTH, "...");
       JobUpdate.Builder update = context.newUpdate();
       if (isTransient(failure.getCode())) {
         logger.info("Repeating step={} of jobId={}: {}", job.getStep(), jobId, cause);

@@ -127,6 +127,8 @@ public enum Feature {
   /** The image has jobs, which commands and commits update. */
   JOBS(4),
 
+  /** Jobs whose source offsets are committed by the loads of a transaction. */
+  STREAM_JOBS(4),
   /** Manifests of version 4, with jobs and transactions of several tables. */
   MANIFEST_VERSION_4(4),
 

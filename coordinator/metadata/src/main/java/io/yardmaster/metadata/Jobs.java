@@ -10,6 +10,11 @@ public final class Jobs {
   /** No job is created once all jobs, finished ones too, have this size (S12). */
   public static final long MAX_TOTAL_BYTES = 32 << 20;
 
+  public static final int MAX_MESSAGE_LENGTH = 2_000;
+
+  /** How many of its last rejected records a stream keeps. */
+  public static final int MAX_REJECTED_RECORD_COUNT = 50;
+
   private Jobs() {}
 
   public static boolean isFinished(Job job) {

@@ -26,7 +26,11 @@ final class AdoptedJobs {
   }
 
   private static Job pauseJob(Job job) {
-    return job.toBuilder()
+    Job.Builder paused = job.toBuilder();
+    if (job.getIsStream()) {
+      paused.getStreamStateBuilder().setHasUnconfirmedOffsets(true);
+    }
+    return paused
         .setState(Job.State.PAUSED)
         .setStep(job.getStep() + 1)
         .setMessage(

@@ -6,10 +6,12 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.adoption.manifest.ManifestLine.JobLine;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.StreamState;
 import java.util.Base64;
 import java.util.TreeMap;
 
@@ -32,6 +34,8 @@ final class JobCodec {
         Base64.getEncoder().encodeToString(job.getProgress().toByteArray()),
         job.getMessage(),
         new TreeMap<>(job.getSourceOffsetsMap()),
+        job.getIsStream(),
+        Base64.getEncoder().encodeToString(job.getStreamState().toByteArray()),
         job.getCreateTimeMillis(),
         job.getUpdateTimeMillis());
   }
@@ -69,11 +73,22 @@ final class JobCodec {
             .setCreateTimeMillis(line.createTimeMillis())
             .setUpdateTimeMillis(line.updateTimeMillis())
             .build();
+    if (line.stream()) {
+      job = job.toBuilder().setIsStream(true).setStreamState(decodeStreamState(line)).build();
+    }
     checkValid(
         job.getSerializedSize() <= Jobs.MAX_JOB_BYTES,
         "Job id=%d exceeds %d bytes",
         job.getId(),
         Jobs.MAX_JOB_BYTES);
     return job;
+  }
+
+  private static StreamState decodeStreamState(JobLine line) {
+    try {
+      return StreamState.parseFrom(Base64.getDecoder().decode(line.streamState()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("Invalid stream_state of job id=" + line.id(), e);
+    }
   }
 }

@@ -130,6 +130,8 @@ sealed interface ManifestLine {
       String progress,
       String message,
       Map<String, Long> sourceOffsets,
+      boolean stream,
+      String streamState,
       long createTimeMillis,
       long updateTimeMillis)
       implements ManifestLine {}

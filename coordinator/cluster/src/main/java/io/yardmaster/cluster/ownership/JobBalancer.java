@@ -26,7 +26,7 @@ final class JobBalancer {
     addresses.forEach(address -> jobIdsByRunner.put(address, new ArrayDeque<>()));
     Deque<Long> unassignedJobIds = new ArrayDeque<>();
     for (Job job : jobs) {
-      if (job.getState() == Job.State.RUNNING) {
+      if (job.getState() == Job.State.RUNNING && !job.getIsStream()) {
         jobIdsByRunner.getOrDefault(job.getRunner(), unassignedJobIds).add(job.getId());
       }
     }

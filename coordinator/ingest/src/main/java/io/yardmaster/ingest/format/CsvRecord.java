@@ -157,7 +157,7 @@ final class CsvRecord {
                 + " or escape:none if it means two");
       }
     } catch (InvalidRowException e) {
-      if (firstLine != null) {
+      if (firstLine != null && !lines.readsRecords()) {
         throw new YardmasterException(
             ErrorCode.INVALID_DATA,
             "Lines %d to %d: %s".formatted(firstLineNumber, lines.getLineNumber(), e.getReason()),

@@ -11,6 +11,7 @@ import io.yardmaster.ingest.format.InputFormat.Csv;
 import io.yardmaster.ingest.format.InputFormat.QuoteHandling;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 
 /** Reads one CSV body. Input that has two plausible meanings is rejected, never guessed at. */
 final class CsvRowReader {
@@ -64,9 +65,17 @@ final class CsvRowReader {
     }
   }
 
+  void readRecords(Iterable<ByteBuffer> records) throws IOException {
+    for (ByteBuffer bytes : records) {
+      if (lines.openRecord(bytes, consumer)) {
+        readRows();
+      }
+    }
+  }
+
   private void readRecord() throws IOException {
     long lineNumber = lines.getLineNumber();
-    if (lineNumber <= ENCODING_SAMPLE_LINE_COUNT) {
+    if (lineNumber <= ENCODING_SAMPLE_LINE_COUNT && !lines.readsRecords()) {
       checkWideEncoding();
     }
     record.startRecord();
@@ -140,7 +149,7 @@ final class CsvRowReader {
 
   private void fillRow() throws InvalidRowException {
     record.checkValueCount();
-    header.checkDataRow(/* isFirstRecord= */ recordCount == 1);
+    header.checkDataRow(/* isFirstRecord= */ recordCount == 1 && !lines.readsRecords());
     checkLineBreaks();
     int[] fieldIndexes = header.getFieldIndexes();
     long[] cells = row.cells;

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.format;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface InputFormat {
   /** Reads {@code input} to its end, holding one row at a time. Blocks. */
   void readRows(InputStream input, InputFields fields, RowConsumer consumer) throws IOException;
+
+  /**
+   * Reads each of {@code records} as an input of its own, so that no row runs into the next one and
+   * no malformed record ends the reading. A row's line number is that of its record, from 1. CSV
+   * must have no header rows.
+   */
+  void readRecords(Iterable<ByteBuffer> records, InputFields fields, RowConsumer consumer)
+      throws IOException;
 
   /** What happens to a field in double quotes when the load has no {@code enclose} character. */
   enum QuoteHandling {
@@ -45,6 +54,12 @@ public sealed interface InputFormat {
         throws IOException {
       new CsvRowReader(this, input, fields, consumer).readRows();
     }
+
+    @Override
+    public void readRecords(Iterable<ByteBuffer> records, InputFields fields, RowConsumer consumer)
+        throws IOException {
+      new CsvRowReader(this, InputStream.nullInputStream(), fields, consumer).readRecords(records);
+    }
   }
 
   /**
@@ -61,6 +76,12 @@ public sealed interface InputFormat {
     public void readRows(InputStream input, InputFields fields, RowConsumer consumer)
         throws IOException {
       new JsonRowReader(this, fields, consumer).readRows(input);
+    }
+
+    @Override
+    public void readRecords(Iterable<ByteBuffer> records, InputFields fields, RowConsumer consumer)
+        throws IOException {
+      new JsonRowReader(this, fields, consumer).readRecords(records);
     }
   }
 }

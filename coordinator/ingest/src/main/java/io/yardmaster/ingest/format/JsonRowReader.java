@@ -8,6 +8,7 @@ import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,18 @@ final class JsonRowReader {
     }
   }
 
+  void readRecords(Iterable<ByteBuffer> records) throws IOException {
+    LineReader reader = new LineReader(InputStream.nullInputStream(), "\n");
+    lines = reader;
+    for (ByteBuffer record : records) {
+      if (reader.openRecord(record, consumer)) {
+        reader.readWholeRecord();
+        readLine(reader);
+        scanner.releaseInput();
+      }
+    }
+  }
+
   /** A line above the row limit, such as an array of many rows, streams and is never filtered. */
   private void readLine(LineReader line) throws IOException {
     isLineUnchecked = !line.isTruncated();
@@ -80,13 +93,14 @@ final class JsonRowReader {
     } catch (InvalidRowException e) {
       consumer.rejectRow(line.getLineNumber(), e.getReason(), line.decodeLine());
     } catch (JsonSyntaxException e) {
-      if (!isLineUnchecked) {
+      if (!isLineUnchecked && !line.readsRecords()) {
         // A later row exceeds a limit, and the line's earlier rows are accepted already.
         throw e;
       }
       consumer.rejectRow(
           line.getLineNumber(),
-          "invalid JSON with read_json_by_line:true: " + e.getMessage(),
+          (line.readsRecords() ? "invalid JSON: " : "invalid JSON with read_json_by_line:true: ")
+              + e.getMessage(),
           line.decodeLine());
     }
   }

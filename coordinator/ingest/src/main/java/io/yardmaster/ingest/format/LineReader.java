@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 
 /**
  * A cursor over the lines of a stream, at a delimiter of any length. With the delimiter LF it
@@ -26,6 +27,7 @@ final class LineReader {
   private boolean endsWithCr;
   private boolean hasDelimiter;
   private boolean isTruncated;
+  private boolean readsRecords;
   private boolean wellFormed = true;
 
   /** The union of the words of the current line, and of a few after it. */
@@ -36,6 +38,41 @@ final class LineReader {
     this.delimiter = delimiter;
     acceptsCrlf = delimiter.equals("\n");
     delimiterBytes = BytePattern.of(delimiter);
+  }
+
+  /**
+   * Makes {@code record} the whole input. Its lines all get the next line number. Returns false if
+   * {@code consumer} was told that it is too large.
+   */
+  boolean openRecord(ByteBuffer record, RowConsumer consumer) {
+    readsRecords = true;
+    lineNumber++;
+    wellFormed = true;
+    hasDelimiter = false;
+    int length = record.remaining();
+    if (length >= TextRow.MAX_BYTES) {
+      consumer.rejectRow(lineNumber, "the record exceeds maxRowBytes=" + TextRow.MAX_BYTES, "");
+      return false;
+    }
+    byte[] bytes =
+        input.bytes.length >= length + Words.PADDING_BYTES
+            ? input.bytes
+            : new byte[2 * length + Words.PADDING_BYTES];
+    record.get(record.position(), bytes, 0, length);
+    input.setContent(bytes, 0, length);
+    return true;
+  }
+
+  /** Makes all of the open record the current line, whatever delimiters it has. */
+  void readWholeRecord() {
+    seenBits = Words.HIGH_BITS;
+    consumeBytes(input.limit, 0);
+    skipByteOrderMark();
+  }
+
+  /** Returns whether the input comes from {@link #openRecord}. */
+  boolean readsRecords() {
+    return readsRecords;
   }
 
   /** Moves to the next line, and returns false at the end of the input. */
@@ -57,10 +94,14 @@ final class LineReader {
     if (!readFragment()) {
       return false;
     }
+    skipByteOrderMark();
+    return true;
+  }
+
+  private void skipByteOrderMark() {
     if (BYTE_ORDER_MARK.matchesAt(input.bytes, start, end)) {
       start += BYTE_ORDER_MARK.getLength();
     }
-    return true;
   }
 
   boolean isTruncated() {
@@ -149,7 +190,7 @@ final class LineReader {
 
   /** Moves to the next line, or to the next part of a truncated one. */
   private boolean readFragment() throws IOException {
-    lineNumber += isTruncated ? 0 : 1;
+    lineNumber += (isTruncated || readsRecords) ? 0 : 1;
     isTruncated = false;
     seenBits = 0;
     int searchedBytes = 0;
@@ -169,7 +210,7 @@ final class LineReader {
       }
       if (!input.fillBuffer()) {
         if (unreadBytes == 0) {
-          lineNumber--;
+          lineNumber -= readsRecords ? 0 : 1;
           return false;
         }
         consumeBytes(unreadBytes, 0);

@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * grouping unrelated loads would save no version, and would tie their partitions together.
  */
 final class LoadGroup {
-  /** Counted for each load, in addition to the keys in its label. */
+  /** Counted for each load, in addition to its label, which has its keys and offsets. */
   private static final long LABEL_BYTES = 1024;
 
   /** Bounds the size of the commit record. */
@@ -61,7 +61,7 @@ final class LoadGroup {
   }
 
   private static long getLabelBytes(QueuedLoad queued) {
-    return LABEL_BYTES + queued.load().label().getKeys().getSerializedSize();
+    return LABEL_BYTES + queued.load().label().getSerializedSize();
   }
 
   WriteSchema getSchema() {

@@ -63,6 +63,11 @@ final class ColumnChanges {
     currentTable = table;
   }
 
+  static boolean hasFormerNames(Table table) {
+    return table.definition().getColumnsList().stream()
+        .anyMatch(column -> column.getFormerNamesCount() > 0);
+  }
+
   /**
    * Returns the column that an unmapped key names now, or else named before a RENAME. Without one,
    * the key stays ignored.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param expression SQL that computes the value, or null for a field of the input
  */
 record ColumnItem(String name, @Nullable String expression) {
-  private static final Pattern ITEM = Pattern.compile("(?:`([^`]++)`|([^\\s=`]++))\\s*+(?:=(.+))?");
+  private static final Pattern ITEM =
+      Pattern.compile("(?s)(?:`([^`]++)`|([^\\s=`]++))\\s*+(?:=(.+))?");
 
   /** Four for each column of the widest table. */
   private static final int MAX_COUNT = 8192;

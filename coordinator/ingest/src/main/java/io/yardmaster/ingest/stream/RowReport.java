@@ -6,6 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.InvalidRowException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** Counts the rows of one Stream Load, keeps its first errors, and enforces max_filter_ratio. */
@@ -13,10 +14,20 @@ public final class RowReport {
   private static final int MAX_LOGGED_ROWS = 100;
 
   private final List<String> errorLines = new ArrayList<>();
+  private final ObjLongConsumer<String> rejectionListener;
   private String firstError = "";
   private long totalCount;
   private long filteredCount;
   private long unselectedCount;
+
+  RowReport() {
+    this((_, _) -> {});
+  }
+
+  /** {@code rejectionListener} gets the reason and line of each rejected row, in input order. */
+  RowReport(ObjLongConsumer<String> rejectionListener) {
+    this.rejectionListener = rejectionListener;
+  }
 
   public long getTotalCount() {
     return totalCount;
@@ -51,6 +62,7 @@ public final class RowReport {
 
   void recordRejection(long lineNumber, String reason, Supplier<String> rowText) {
     filteredCount++;
+    rejectionListener.accept(reason, lineNumber);
     if (errorLines.size() < MAX_LOGGED_ROWS) {
       String error = "Line %d: %s".formatted(lineNumber, reason);
       if (errorLines.isEmpty()) {

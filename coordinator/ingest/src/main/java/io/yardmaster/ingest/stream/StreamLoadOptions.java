@@ -5,6 +5,7 @@ import com.google.common.primitives.Doubles;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.TimeZones;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.format.Compression;
 import io.yardmaster.ingest.format.InputFormat;
 import java.time.Duration;
@@ -80,6 +81,23 @@ record StreamLoadOptions(
     headers.checkEncoding();
     HeaderEncoding.checkLiterals(headers);
     return options;
+  }
+
+  /** Starts the request of a load with these options, into the table of {@code columns}. */
+  LoadRequest.Builder describeLoad(ColumnMapping columns, String user) {
+    return LoadRequest.builder(columns.getTable(), user)
+        .setColumns(columns.getColumns())
+        .setPartial(mapping.partial())
+        .setPartitionNames(partitionNames)
+        .setTimeZone(timeZone)
+        .setStrict(strict);
+  }
+
+  /** Returns whether the keys of JSON rows are matched with the names of the table's columns. */
+  boolean matchesKeysByName(ColumnMapping columns) {
+    return !columns.getFields().explicit()
+        && format instanceof InputFormat.Json json
+        && json.paths().isEmpty();
   }
 
   private static void checkSupported(HeaderReader headers) {

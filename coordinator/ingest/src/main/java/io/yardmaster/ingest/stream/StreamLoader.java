@@ -16,7 +16,6 @@ import io.yardmaster.ingest.LoadMemory;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.format.InputFields;
-import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
 import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
 import io.yardmaster.ingest.stream.StreamLoadReply.Timing;
@@ -136,14 +135,10 @@ public final class StreamLoader {
       HeaderEncoding.checkColumnNames(table, options);
       ColumnMapping mapping = new ColumnMapping(table, options, loader.binder);
       LoadRequest loadRequest =
-          LoadRequest.builder(table, request.user())
+          options
+              .describeLoad(mapping, request.user())
               .setSourceImage(image)
               .setLabel(label)
-              .setColumns(mapping.getColumns())
-              .setPartial(options.mapping().partial())
-              .setPartitionNames(options.partitionNames())
-              .setTimeZone(options.timeZone())
-              .setStrict(options.strict())
               .setTimeout(
                   Comparators.max(
                       options.timeout().minus(request.body().getEarlierAttemptTime()),
@@ -160,12 +155,8 @@ public final class StreamLoader {
           return earlierResult.get();
         }
         boolean followsColumnChanges =
-            (!isBodyComplete
-                    || table.definition().getColumnsList().stream()
-                        .anyMatch(column -> column.getFormerNamesCount() > 0))
-                && !mapping.getFields().explicit()
-                && options.format() instanceof InputFormat.Json json
-                && json.paths().isEmpty();
+            (!isBodyComplete || ColumnChanges.hasFormerNames(table))
+                && options.matchesKeysByName(mapping);
         ColumnChanges columnChanges =
             followsColumnChanges
                 ? new ColumnChanges(

@@ -44,6 +44,7 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   private static final byte ORIGINAL_TABLE_KEY = 'O';
   private static final byte OVERWRITE_KEY = 'W';
   private static final byte TRANSACTION_KEY = 'T';
+  private static final byte STREAM_TRANSACTION_KEY = 'B';
   private static final byte COMMAND_KEY = 'C';
   private static final byte RETIRED_REPLICA_KEY = 'R';
   private static final byte CORRUPT_REPLICA_KEY = 'Q';
@@ -69,6 +70,25 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   /** Records that a transaction has committed or aborted. */
   public void putDecision(TransactionStatus status) {
     store.put(createKey(TRANSACTION_KEY, status.getTxnId()), status);
+  }
+
+  /**
+   * Lists a committed transaction without labels under {@code number}, and deletes the decision of
+   * the one that was listed {@code retainedCount} numbers earlier, if that is visible. The offsets
+   * of its batches would refuse a repetition of its commit.
+   */
+  public void rotateStreamTransactions(long number, long txnId, long retainedCount) {
+    store.put(createKey(STREAM_TRANSACTION_KEY, number), Int64Value.of(txnId));
+    if (number < retainedCount) {
+      return;
+    }
+    ByteString expiredKey = createKey(STREAM_TRANSACTION_KEY, number - retainedCount);
+    store
+        .find(expiredKey, Int64Value.parser())
+        .map(Int64Value::getValue)
+        .filter(expiredId -> !image.unfinishedTransactions().containsKey(expiredId))
+        .ifPresent(expiredId -> store.delete(createKey(TRANSACTION_KEY, expiredId)));
+    store.delete(expiredKey);
   }
 
   public Optional<LabelStatus> findLabel(long databaseId, String label) {

@@ -48,6 +48,9 @@ record CommitPreconditions(MetadataDelta delta) {
     if (commit.getJobUpdatesCount() > 0) {
       image.requireFeature(Feature.JOBS, "A job");
     }
+    if (commit.getLabelsList().stream().anyMatch(LoadLabel::hasStreamBatch)) {
+      image.requireFeature(Feature.STREAM_JOBS, "A batch of a routine load");
+    }
     if (hasCompanionFields(commit)) {
       image.requireFeature(Feature.COMPANIONS, "An index");
     }
@@ -63,6 +66,7 @@ record CommitPreconditions(MetadataDelta delta) {
       return new JournaledPrecommitReplay(delta).findDecidedLabels(commit);
     }
     return commit.getLabelsList().stream()
+        .filter(label -> !label.hasStreamBatch())
         .flatMap(label -> findTakenLabel(databaseId, label).stream())
         .toList();
   }
@@ -95,6 +99,7 @@ record CommitPreconditions(MetadataDelta delta) {
     return findInvalidTable(commit)
         .or(() -> findChangedName(commit))
         .or(() -> findUncommittedPredecessor(commit))
+        .or(() -> new StreamReplay(delta).findRefusal(commit))
         .or(() -> findWriteConflict(commit))
         .or(() -> findChangedJob(commit));
   }

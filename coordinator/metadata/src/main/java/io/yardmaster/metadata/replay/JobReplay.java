@@ -30,17 +30,10 @@ record JobReplay(MetadataDelta delta) {
         "An unfinished job of kind=%s has name='%s'",
         job.getKind(),
         job.getName());
-    long totalBytes = delta.jobs.values().stream().mapToLong(Job::getSerializedSize).sum();
-    require(
-        totalBytes < Jobs.MAX_TOTAL_BYTES,
-        ErrorCode.LIMIT_EXCEEDED,
-        "The %d jobs have totalBytes=%d, and the limit is %d",
-        delta.jobs.size(),
-        totalBytes,
-        Jobs.MAX_TOTAL_BYTES);
+    checkTotalBytes();
     long jobId = allocateJobId();
     putJob(
-        job.toBuilder()
+        (job.getIsStream() ? job.toBuilder().setStreamState(job.getStreamState()) : job.toBuilder())
             .setId(jobId)
             .setStep(1)
             .setCreateTimeMillis(delta.timeMillis)
@@ -76,6 +69,13 @@ record JobReplay(MetadataDelta delta) {
       updated.setStep(job.getStep() + 1);
     }
     update.getOffsetsList().forEach(offset -> applyOffset(offset, updated));
+    if (job.getIsStream()) {
+      StreamReplay.applyUpdate(update, updated);
+      if (updated.getSourceOffsetsCount() > job.getSourceOffsetsCount()
+          || updated.getDefinition().size() > job.getDefinition().size()) {
+        checkTotalBytes();
+      }
+    }
     if (!updated.build().equals(job)) {
       putJob(updated.setUpdateTimeMillis(delta.timeMillis).build());
     }
@@ -116,6 +116,17 @@ record JobReplay(MetadataDelta delta) {
         delta.jobs = delta.jobs.minus(job.getId());
       }
     }
+  }
+
+  private void checkTotalBytes() {
+    long totalBytes = delta.jobs.values().stream().mapToLong(Job::getSerializedSize).sum();
+    require(
+        totalBytes < Jobs.MAX_TOTAL_BYTES,
+        ErrorCode.LIMIT_EXCEEDED,
+        "The %d jobs have totalBytes=%d, and the limit is %d",
+        delta.jobs.size(),
+        totalBytes,
+        Jobs.MAX_TOTAL_BYTES);
   }
 
   private void checkOwner(Job job) {

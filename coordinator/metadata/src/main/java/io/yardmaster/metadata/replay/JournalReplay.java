@@ -211,6 +211,7 @@ public final class JournalReplay {
       case SWAP_TABLES -> {
         catalog.swapTables(command.getSwapTables());
         labels.recordReplacement(command.getSwapTables());
+        new StreamReplay(delta).followSwap(command.getSwapTables());
       }
       case CREATE_VIEW -> catalog.createView(command.getCreateView());
       case DROP_VIEW -> catalog.dropView(command.getDropView());

@@ -52,13 +52,15 @@ record TransactionReplay(MetadataDelta delta) {
     }
     long databaseId =
         delta.catalog.findTable(commit.getTableId()).map(Table::databaseId).orElse(0L);
+    List<LoadLabel> storedLabels =
+        commit.getLabelsList().stream().filter(label -> !label.hasStreamBatch()).toList();
     TransactionStatus status =
         previous.toBuilder()
             .setDatabaseId(databaseId)
             .setTableId(commit.getTableId())
             .addAllOtherTableIds(commit.getOtherTableIdsList())
             .addAllPartitions(commit.getPartitionsList())
-            .setFirstLabel(commit.getLabelsCount() == 0 ? "" : commit.getLabels(0).getLabel())
+            .setFirstLabel(storedLabels.isEmpty() ? "" : storedLabels.getFirst().getLabel())
             .build();
     List<LabelStatus> takenLabels = preconditions.findTakenLabels(databaseId, commit);
     Optional<CommitRefusal> refusal = preconditions.findRefusal(commit, takenLabels);
@@ -81,7 +83,8 @@ record TransactionReplay(MetadataDelta delta) {
             : markCommitted(status, commit.getStaged(), commit.getMaintainedCompanionIdsList());
     delta.writeTransactionStore(
         transactionStore ->
-            commit.getLabelsList().forEach(label -> transactionStore.putLabel(label, accepted)));
+            storedLabels.forEach(label -> transactionStore.putLabel(label, accepted)));
+    new StreamReplay(delta).applyBatches(commit);
     return toOutcome(accepted, List.of());
   }
 
@@ -122,6 +125,7 @@ record TransactionReplay(MetadataDelta delta) {
           transaction.getStatus().toBuilder().setLostRowsDiscarded(true).build();
       putUnfinished(transaction.toBuilder().setStatus(status));
       new CompanionReplay(delta).recordDiscard(status);
+      new StreamReplay(delta).pauseAfterDiscard(transaction);
       delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }
   }
