@@ -1,5 +1,9 @@
 package io.yardmaster.resultcache.keyed;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
+import java.nio.ByteBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.yardmaster.engine.operator.MemoryPool;
@@ -31,6 +35,27 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
    */
   public Arrangement applyDeltas(long newVersion, KeyedColumns newLayout, List<Delta> deltas) {
     return addRows(newVersion, newLayout, WeightedRows.sumDeltas(deltas, newLayout.getTypes()));
+  }
+
+  /** Reads what {@link #encodeChunks} returned for the same layout in the same release. */
+  public static Arrangement decodeChunks(KeyedColumns layout, long version, Iterator<ByteBuffer> chunks) {
+    List<HashRun> runs = new ArrayList<>();
+    while (chunks.hasNext()) {
+      runs.add(HashRun.decodeChunks(layout, chunks));
+    }
+    return new Arrangement(layout, version, List.copyOf(runs));
+  }
+
+  /**
+   * Returns the rows in chunks of mostly under 1 MiB, which are encoded on access and have no
+   * checksum. Requires that no run has more columns than {@link #layout}.
+   */
+  public Iterable<byte[]> encodeChunks() {
+    checkState(
+        runs.stream().allMatch(run -> run.getLayout().equals(layout)),
+        "A run of version=%s has other columns than its arrangement",
+        version);
+    return Iterables.concat(Lists.transform(runs, HashRun::encodeChunks));
   }
 
   public Arrangement mergeSmallRuns() {

@@ -1,5 +1,13 @@
 package io.yardmaster.resultcache.keyed;
 
+import io.yardmaster.protocol.DataType;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.ByteArrayDataOutput;
+import java.nio.ByteBuffer;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
@@ -92,6 +100,34 @@ public final class HashRun {
       return new HashRun(
           layout, IntStream.range(0, getStepCount()).mapToObj(segments::get).toList());
     }
+  }
+
+  /** Reads the chunks of {@link #encodeChunks}, with the same {@code layout}. */
+  static HashRun decodeChunks(KeyedColumns layout, Iterator<ByteBuffer> chunks) {
+    List<DataType> types = WeightedRows.appendWeightType(layout.getTypes());
+    List<HashSegment> segments = new ArrayList<>();
+    for (int segmentCount = chunks.next().getInt(); segments.size() < segmentCount; ) {
+      segments.add(new HashSegment(chunks.next(), types, layout.keyIndex()));
+    }
+    return new HashRun(layout, List.copyOf(segments));
+  }
+
+  /** Returns the segment count, and then the segments, each of which is encoded on access. */
+  Iterable<byte[]> encodeChunks() {
+    return Iterables.concat(
+        List.of(Ints.toByteArray(segments.size())),
+        Lists.transform(
+            segments,
+            segment -> {
+              ByteArrayDataOutput output =
+                  ByteStreams.newDataOutput(Math.toIntExact(segment.getRetainedBytes()));
+              segment.writeTo(output);
+              return output.toByteArray();
+            }));
+  }
+
+  KeyedColumns getLayout() {
+    return layout;
   }
 
   static long countRows(List<HashRun> runs) {

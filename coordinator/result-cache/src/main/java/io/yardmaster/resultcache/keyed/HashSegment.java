@@ -1,5 +1,10 @@
 package io.yardmaster.resultcache.keyed;
 
+import io.yardmaster.protocol.DataType;
+import com.google.common.io.ByteArrayDataOutput;
+import java.nio.ByteBuffer;
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -30,6 +35,12 @@ final class HashSegment {
   /** Has a further element, the row count. */
   private final PackedVector slotStarts;
 
+  /**
+   * A Bloom filter of 8 bits for each slot. A key is sought in every run of every partition, and
+   * most lack it, so one cache miss must tell that.
+   */
+  private final byte[] slotFilters;
+
   private final List<PackedVector> columns = new ArrayList<>();
 
   /** The hashes of the keys of {@code rows} all have the same first {@code prefixBits}. */
@@ -44,7 +55,9 @@ final class HashSegment {
     long[] hashes = KeySet.computeHashes(rows.getColumn(keyColumn));
     long[] starts = new long[slotMask + 2];
     int slotCount = 0;
+    slotFilters = new byte[slotMask + 1];
     for (long hash : hashes) {
+      slotFilters[getSlot(hash)] |= getFilterBits(hash);
       slotCount += starts[getSlot(hash)]++ == 0 ? 1 : 0;
     }
     usedSlotCount = slotCount;
@@ -59,6 +72,33 @@ final class HashSegment {
     for (int column = 0; column < rows.getColumnCount(); column++) {
       columns.add(new PackedVector(rows.getColumn(column).select(order, rowCount)));
     }
+  }
+
+  /** Reads what {@link #writeTo} wrote for columns of {@code types}, including the weight. */
+  HashSegment(ByteBuffer input, List<DataType> types, int keyColumn) {
+    this.keyColumn = keyColumn;
+    rowCount = input.getInt();
+    slotShift = input.getInt();
+    slotMask = input.getInt();
+    usedSlotCount = input.getInt();
+    hasRemovals = input.get() != 0;
+    stringBytes = input.getLong();
+    slotFilters = new byte[slotMask + 1];
+    input.get(slotFilters);
+    slotStarts = new PackedVector(input, Types.BIGINT);
+    types.forEach(type -> columns.add(new PackedVector(input, type)));
+  }
+
+  void writeTo(ByteArrayDataOutput output) {
+    output.writeInt(rowCount);
+    output.writeInt(slotShift);
+    output.writeInt(slotMask);
+    output.writeInt(usedSlotCount);
+    output.writeBoolean(hasRemovals);
+    output.writeLong(stringBytes);
+    output.write(slotFilters);
+    slotStarts.writeTo(output);
+    columns.forEach(column -> column.writeTo(output));
   }
 
   int getRowCount() {
@@ -81,6 +121,7 @@ final class HashSegment {
 
   long getRetainedBytes() {
     return OVERHEAD_BYTES
+        + slotFilters.length
         + slotStarts.getRetainedBytes()
         + columns.stream().mapToLong(PackedVector::getRetainedBytes).sum();
   }
@@ -105,23 +146,39 @@ final class HashSegment {
 
   /** Returns the rows with the ascending {@code hashes} in [{@code start}, {@code end}). */
   Batch readKeys(LongList hashes, int start, int end, ReadLimit limit) {
-    IntArrayList candidates = new IntArrayList();
-    LongArrayList expectedHashes = new LongArrayList();
+    // Each loop has independent reads, whose cache misses the processor overlaps.
+    long[] possibleHashes = new long[end - start];
+    int keyCount = 0;
     for (int index = start; index < end; index++) {
       long hash = hashes.getLong(index);
-      int firstRow = getStart(getSlot(hash));
-      int endRow = getStart(getSlot(hash) + 1);
-      limit.addRows(endRow - firstRow);
-      for (int row = firstRow; row < endRow; row++) {
-        candidates.add(row);
-        expectedHashes.add(hash);
+      possibleHashes[keyCount] = hash;
+      keyCount += (getFilterBits(hash) & ~slotFilters[getSlot(hash)]) == 0 ? 1 : 0;
+    }
+    if (keyCount == 0) {
+      return readRows(IntArrays.EMPTY_ARRAY, 0);
+    }
+    int[] firstRows = new int[keyCount];
+    int[] endRows = new int[keyCount];
+    long candidateCount = 0;
+    for (int key = 0; key < keyCount; key++) {
+      firstRows[key] = getStart(getSlot(possibleHashes[key]));
+      endRows[key] = getStart(getSlot(possibleHashes[key]) + 1);
+      candidateCount += endRows[key] - firstRows[key];
+    }
+    limit.addRows(Ints.saturatedCast(candidateCount));
+
+    int[] rows = new int[(int) candidateCount];
+    long[] expectedHashes = new long[rows.length];
+    for (int key = 0, index = 0; key < keyCount; key++) {
+      for (int row = firstRows[key]; row < endRows[key]; row++, index++) {
+        rows[index] = row;
+        expectedHashes[index] = possibleHashes[key];
       }
     }
-    int[] rows = candidates.elements();
-    long[] actualHashes = computeHashes(rows, candidates.size());
+    long[] actualHashes = computeHashes(rows, rows.length);
     int count = 0;
     for (int index = 0; index < actualHashes.length; index++) {
-      if (actualHashes[index] == expectedHashes.getLong(index)) {
+      if (actualHashes[index] == expectedHashes[index]) {
         rows[count++] = rows[index];
       }
     }
@@ -151,6 +208,11 @@ final class HashSegment {
   private Batch readRows(int[] rows, int count) {
     return Batch.createLazy(
         count, columns.size(), column -> columns.get(column).selectRows(rows, count));
+  }
+
+  /** Uses the lowest bits of {@code hash}, which no slot does. */
+  private static byte getFilterBits(long hash) {
+    return (byte) ((1 << (hash & 7)) | (1 << ((hash >>> 3) & 7)));
   }
 
   private int getSlot(long hash) {

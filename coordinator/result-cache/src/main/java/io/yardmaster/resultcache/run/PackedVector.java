@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.run;
 
+import com.google.common.io.ByteArrayDataOutput;
+import java.nio.ByteBuffer;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -65,6 +67,30 @@ public final class PackedVector {
     unit = hasWholeSeconds ? Dates.MICROS_PER_SECOND : 1;
     maxValue = maximum;
     nullFlags = flags == null ? null : PackedLongs.pack(flags, size);
+  }
+
+  /** Reads what {@link #writeTo} wrote for {@code type}. */
+  public PackedVector(ByteBuffer input, DataType type) {
+    this.type = type;
+    slots = PackedLongs.readFrom(input);
+    unit = input.getLong();
+    maxValue = input.getLong();
+    nullFlags = input.get() == 0 ? null : PackedLongs.readFrom(input);
+    dictionary = input.get() == 0 ? null : PlainColumn.readFrom(input, type).values();
+  }
+
+  public void writeTo(ByteArrayDataOutput output) {
+    slots.writeTo(output);
+    output.writeLong(unit);
+    output.writeLong(maxValue);
+    output.writeBoolean(nullFlags != null);
+    if (nullFlags != null) {
+      nullFlags.writeTo(output);
+    }
+    output.writeBoolean(dictionary != null);
+    if (dictionary != null) {
+      new PlainColumn(dictionary).writeValues(output);
+    }
   }
 
   /** Requires an integer or a time that is not NULL. */

@@ -35,6 +35,11 @@ record PlainColumn(Vector values) implements StoredColumn {
   @Override
   public void writeTo(ByteArrayDataOutput output) {
     output.writeBoolean(false);
+    writeValues(output);
+  }
+
+  /** Writes the input of {@link #readFrom}. */
+  void writeValues(ByteArrayDataOutput output) {
     output.writeInt(size());
     for (int start = 0; start < size(); start += Batch.TARGET_ROW_COUNT) {
       int end = Math.min(size(), start + Batch.TARGET_ROW_COUNT);

@@ -39,6 +39,11 @@ final class KeyedEntry {
   /** Also outlasts the 15 minutes by which the next pane is built in advance. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
 
+  private static final Duration REFILL_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** Each is shorter than the last, since it has only the changes that arrived during that. */
+  private static final int CATCH_UP_COUNT = 2;
+
   private static final int MAX_BUILT_VIEW_COUNT = 64;
   private static final int MAX_KNOWN_VIEW_COUNT = 512;
 
@@ -54,6 +59,9 @@ final class KeyedEntry {
 
     /** Has or builds the state. */
     @Nullable KeyedStateQueue queue;
+
+    /** Builds the state that will replace that of {@link #queue}. No query waits for it. */
+    @Nullable KeyedStateQueue refillQueue;
 
     OuterView(ViewDefinition definition, long nowNanos) {
       this.definition = definition;
@@ -89,6 +97,7 @@ final class KeyedEntry {
 
   private final List<DeltaSource.Subscription> subscriptions = new ArrayList<>();
   private long lastUseNanos;
+  private long lastRefillCheckNanos;
   private long requestCount;
   private boolean isClosed;
 
@@ -99,6 +108,7 @@ final class KeyedEntry {
     costs = new KeyedCosts(view, services, arrangements);
     memory = services.new RetainedMemory();
     lastUseNanos = services.getNanoTime();
+    lastRefillCheckNanos = lastUseNanos;
   }
 
   KeyedView getView() {
@@ -131,7 +141,34 @@ final class KeyedEntry {
     if (outer != null && outer.queue != null && readQueues.contains(outer.queue)) {
       releaseState(outer);
       outer.definition = definition;
+      outer.queue = outer.refillQueue;
     }
+  }
+
+  /** Returns whether the calling query should check the reserve of the views that it has read. */
+  synchronized boolean claimRefillCheck() {
+    long nowNanos = services.getNanoTime();
+    if (queues.size() != 1 || nowNanos - lastRefillCheckNanos < REFILL_CHECK_INTERVAL.toNanos()) {
+      return false;
+    }
+    lastRefillCheckNanos = nowNanos;
+    return true;
+  }
+
+  /** Like {@link #planBuild}, for views whose present states answer until the build has ended. */
+  synchronized Optional<Runnable> planRefill(List<ViewDefinition> definitions, MetadataImage image) {
+    if (definitions.isEmpty() || queues.size() != 1 || !hasStates() || !costs.shouldBuild(/* hasStates= */ true, image)) {
+      return Optional.empty();
+    }
+    List<OuterView> views = new ArrayList<>();
+    for (ViewDefinition definition : definitions) {
+      OuterView outer = outerViews.get(definition.getFingerprint());
+      if (outer != null && outer.queue != null && !views.contains(outer)) {
+        outer.definition = definition;
+        views.add(outer);
+      }
+    }
+    return views.isEmpty() ? Optional.empty() : Optional.of(planBuild(views, image));
   }
 
   synchronized boolean hasRejectedView(List<ViewDefinition> definitions) {
@@ -301,7 +338,13 @@ final class KeyedEntry {
     }
     KeyedStateQueue queue = new KeyedStateQueue(services, costs.account, this::handleStateChange);
     queues.add(queue);
-    views.forEach(outer -> outer.queue = queue);
+    for (OuterView outer : views) {
+      if (outer.queue == null) {
+        outer.queue = queue;
+      } else {
+        outer.refillQueue = queue;
+      }
+    }
     List<ViewDefinition> definitions = views.stream().map(outer -> outer.definition).toList();
     KeyedBuild build = new KeyedBuild(view, definitions, services, arrangements);
     return () -> {
@@ -328,16 +371,24 @@ final class KeyedEntry {
   private void mergeQueue(KeyedStateQueue built) {
     KeyedStateQueue first = findFirstQueue();
     if (first != null && !first.equals(built) && built.getState() != null) {
+      // The takeover delays the queries of the first queue, so few changes must remain for it.
+      CompletableFuture<?> catchUp = CompletableFuture.allOf();
+      for (int count = 0; count < CATCH_UP_COUNT; count++) {
+        catchUp =
+            catchUp.thenCompose(
+                _ -> built.readState(previous -> readInputs(services.environment.newestImage().get(), previous)));
+      }
       var _ =
-          first
-              .takeOverViews(built, fingerprint -> isInQueue(fingerprint, built))
+          catchUp
+              .handle((_, _) -> true)
+              .thenCompose(_ -> first.takeOverViews(built, fingerprint -> isInQueue(fingerprint, built)))
               .whenComplete((_, failure) -> removeQueue(built, failure == null ? first : null));
     }
   }
 
   private synchronized boolean isInQueue(HashCode fingerprint, KeyedStateQueue queue) {
     OuterView outer = outerViews.get(fingerprint);
-    return outer != null && queue.equals(outer.queue);
+    return outer != null && outer.queue != null && (queue.equals(outer.queue) || queue.equals(outer.refillQueue));
   }
 
   private synchronized void removeQueue(
@@ -347,6 +398,9 @@ final class KeyedEntry {
       outerViews.values().stream()
           .filter(outer -> queue.equals(outer.queue))
           .forEach(outer -> outer.queue = successor);
+      outerViews.values().stream()
+          .filter(outer -> queue.equals(outer.refillQueue))
+          .forEach(outer -> outer.refillQueue = null);
     }
     if (queues.isEmpty()) {
       dropStates();
@@ -416,7 +470,10 @@ final class KeyedEntry {
   private synchronized void dropStates() {
     costs.account.settleStates();
     queues.clear();
-    outerViews.values().forEach(outer -> outer.queue = null);
+    for (OuterView outer : outerViews.values()) {
+      outer.queue = null;
+      outer.refillQueue = null;
+    }
     subscriptions.forEach(DeltaSource.Subscription::close);
     subscriptions.clear();
     memory.release();

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.store;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.admission.Budget;
@@ -135,6 +136,9 @@ public final class KeyedReader implements AutoCloseable {
       }
       switch (computeAnswer(state, request, lookup)) {
         case Answer.Rows(Batch rows) -> {
+          if (entry.claimRefillCheck()) {
+            refillViews(entry, state, lookup);
+          }
           return recordAnswer(entry, rows);
         }
         case Answer.Rebuild(List<ViewDefinition> views) ->
@@ -172,6 +176,16 @@ public final class KeyedReader implements AutoCloseable {
           }
           return lookup.computeAnswer(selected, this::reserveBytes);
         });
+  }
+
+  /** Replaces the views whose first rows keep leaving, while they can still answer. */
+  private void refillViews(KeyedEntry entry, KeyedState state, ViewLookup lookup) {
+    List<ViewState> states =
+        Lists.transform(lookup.getViews(), view -> requireNonNull(state.outerStates().get(view.getFingerprint())));
+    if (callOrSkip(() -> new Answer.Rebuild(lookup.listRefills(states, this::reserveBytes)))
+        instanceof Answer.Rebuild(List<ViewDefinition> views)) {
+      entry.planRefill(views, image).ifPresent(Runnable::run);
+    }
   }
 
   /** Evaluates the plan for the few keys that a filter selects, and stores no outer view. */

@@ -33,6 +33,9 @@ final class TopRowsLookup implements ViewLookup {
    */
   private static final int SHARED_LIMIT = 1_000;
 
+  /** A refill starts when this fraction of the rows beyond the limit remains. */
+  private static final int REFILL_DIVISOR = 3;
+
   private final int limit;
   private final FirstRowsReader reader;
   private final List<Integer> outputColumns;
@@ -101,9 +104,19 @@ final class TopRowsLookup implements ViewLookup {
     if (rows != null) {
       return new Answer.Rows(rows);
     }
-    return skipsRows && hasReserve(reads, memory)
+    return skipsRows && hasRows(reads, reader.getTruncation().reserve(), memory)
         ? new Answer.Unavailable()
         : new Answer.Rebuild(reader.listRebuilds(states));
+  }
+
+  @Override
+  public List<ViewDefinition> listRefills(List<ViewState> states, WorkingMemory memory) {
+    Truncation truncation = reader.getTruncation();
+    int minRowCount =
+        truncation.limit() + (truncation.getCapacity() - truncation.limit()) / REFILL_DIVISOR;
+    return hasRows(ViewRead.pairStates(reader.getReaders(), states), minRowCount, memory)
+        ? List.of()
+        : reader.listRebuilds(states);
   }
 
   /** Each page of a list has another OFFSET + LIMIT, and would otherwise have a view of its own. */
@@ -123,14 +136,10 @@ final class TopRowsLookup implements ViewLookup {
         List.of(firstKey.type()));
   }
 
-  /** Returns whether the states hold as many rows as a new scan would guarantee. */
-  private boolean hasReserve(List<ViewRead> reads, WorkingMemory memory) {
+  /** Returns whether no cutoff precedes the first {@code rowCount} rows, whatever the bounds. */
+  private boolean hasRows(List<ViewRead> reads, int rowCount, WorkingMemory memory) {
     return reader.selectRows(
-            reads,
-            0,
-            reader.getTruncation().reserve(),
-            memory,
-            rows -> selectFirstRows(rows, reader.getTruncation().reserve(), _ -> true, _ -> true))
+            reads, 0, rowCount, memory, rows -> selectFirstRows(rows, rowCount, _ -> true, _ -> true))
         != null;
   }
 

@@ -14,4 +14,12 @@ public interface ViewLookup {
    *     the query does not read, so only a scan can decide whether the query fails.
    */
   Answer computeAnswer(List<ViewState> states, WorkingMemory memory);
+
+  /**
+   * Returns the views to build before retractions use up the reserve of {@code states}. Requires
+   * states that were built from all rows, and so at their capacity.
+   */
+  default List<ViewDefinition> listRefills(List<ViewState> states, WorkingMemory memory) {
+    return List.of();
+  }
 }

@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.view;
 
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.resultcache.run.SubstringFilter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -193,7 +195,8 @@ final class ViewReader {
     conditions.add(
         new KeyPredicate(
             keys.indexOf(key),
-            InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type()))));
+            InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type())),
+ key.type().equals(Types.STRING) ? SubstringFilter.tryCreate(predicate) : null));
     return true;
   }
 

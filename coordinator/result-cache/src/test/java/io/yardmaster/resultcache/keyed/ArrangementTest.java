@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.keyed;
 
+import com.google.common.collect.Iterators;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +66,11 @@ class ArrangementTest {
       if (version % 10 == 0) {
         assertThat(readAllRows(rows).equals(HashMultiset.create(model))).isTrue();
         assertThat(readAllRows(previous).equals(previousModel)).isTrue();
+        Arrangement decoded =
+            Arrangement.decodeChunks(
+                layout, version, Iterators.transform(rows.encodeChunks().iterator(), ByteBuffer::wrap));
+        assertThat(readAllRows(decoded).equals(HashMultiset.create(model))).isTrue();
+        assertKeysAndBound(decoded);
         Arrangement reverted = rows.applyDeltas(version - 1, layout, List.of(delta.invert()));
         assertThat(readAllRows(reverted).equals(previousModel)).isTrue();
       }
