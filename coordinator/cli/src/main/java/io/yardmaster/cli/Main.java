@@ -2,8 +2,8 @@ package io.yardmaster.cli;
 
 import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.server.Release;
 import java.util.Arrays;
-import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,9 +40,7 @@ public final class Main {
   /** Returns the command tree. Every failure prints one line to its error stream. */
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new Main());
-    commandLine
-        .getCommandSpec()
-        .version("yardmaster " + ResourceBundle.getBundle("release").getString("version"));
+    commandLine.getCommandSpec().version("yardmaster " + Release.getVersion());
     ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
     return commandLine
         .setUsageHelpWidth(100)

@@ -13,7 +13,7 @@ public final class CoordinatorSettings {
       new Setting<>(
           "data_directory",
           "data",
-          "Directory of the journal, its snapshots and the label index.",
+          "Directory of the journal, its snapshots, the label index and saved results.",
           Path::of);
   public static final Setting<String> RPC_ADDRESS =
       Setting.ofAddress(

@@ -33,6 +33,8 @@ import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.query.resource.PublishLatencyListener;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.disk.DiskContext;
+import io.yardmaster.resultcache.disk.DiskSettings;
 import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.IoThread;
@@ -65,6 +67,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -90,6 +93,7 @@ public final class Coordinator implements AutoCloseable {
                   ResultCache.VERIFIED_ROWS_PER_SECOND,
                   ResultCache.MAX_LAG,
                   KeyedViewStore.MIN_ROW_COUNT),
+              DiskSettings.ALL,
               QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -97,6 +101,7 @@ public final class Coordinator implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
 
   private static final Duration MASTER_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CACHE_SAVE_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
 
   private final Settings settings;
@@ -216,17 +221,7 @@ public final class Coordinator implements AutoCloseable {
         .changes()
         .addListener(new PublishLatencyListener(admission.getScanConcurrencyLimiter()));
     DistributedQueryExecutor executor =
-        new DistributedQueryExecutor(
-            cluster,
-            admission,
-            ResultCacheFactory.forCluster(
-                cluster,
-                admission,
-                addComponent(new ThreadEventLoop("deltas")),
-                startExecutor(
-                    "cache-build",
-                    Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 4)),
-                deltaDecorator));
+        new DistributedQueryExecutor(cluster, admission, createCacheFactory(cluster));
     LoadService loads =
         new LoadService(
             cluster,
@@ -277,6 +272,28 @@ public final class Coordinator implements AutoCloseable {
                     router,
                     httpConnections,
                     admission.getMemory(MemoryShare.HTTP_HEADERS)));
+  }
+
+  private ResultCacheFactory createCacheFactory(ClusterContext cluster) {
+    ResultCacheFactory factory =
+        ResultCacheFactory.forCluster(
+            cluster,
+            admission,
+            addComponent(new ThreadEventLoop("deltas")),
+            startExecutor(
+                "cache-build", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 4)),
+            deltaDecorator,
+            new DiskContext(
+                settings.get(CoordinatorSettings.DATA_DIRECTORY).resolve("result-cache"),
+                Release.getVersion(),
+                startExecutor("cache-disk"),
+                cluster.metadata()::awaitReadBarrier));
+    return dispatcher -> {
+      ResultCache cache = factory.startCache(dispatcher);
+      components.push(
+          () -> cache.saveEntries().get(CACHE_SAVE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+      return cache;
+    };
   }
 
   /** Without a master it gives up early, so that {@code /api/ready} can tell an operator why. */

@@ -1,12 +1,16 @@
 package io.yardmaster.query.cache;
 
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.query.dispatch.DispatchingTabletScanner;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.delta.DeltaStore;
+import io.yardmaster.resultcache.disk.DiskCache;
+import io.yardmaster.resultcache.disk.DiskContext;
+import io.yardmaster.resultcache.disk.DiskSettings;
 import io.yardmaster.resultcache.store.CacheEnvironment;
 import io.yardmaster.resultcache.store.ResultCache;
 import java.util.concurrent.Executor;
@@ -29,7 +33,14 @@ public interface ResultCacheFactory {
       Admission admission,
       EventLoop deltaLoop,
       Executor buildExecutor,
-      UnaryOperator<DeltaSource> deltaDecorator) {
+      UnaryOperator<DeltaSource> deltaDecorator,
+      DiskContext disk) {
+    boolean savesEntries =
+        cluster.settings().get(DiskSettings.MAX_BYTES) > 0
+            && admission.getMemory(MemoryShare.RESULT_CACHE).getLimit() > 0;
+    if (!savesEntries) {
+      disk.executor().execute(() -> DiskCache.deleteFiles(disk));
+    }
     return dispatcher -> {
       EventLoop clock = admission.getClock();
       Executor virtualThreads = Thread::startVirtualThread;
@@ -54,7 +65,8 @@ public interface ResultCacheFactory {
               buildExecutor,
               () -> ThreadLocalRandom.current().nextLong(),
               cluster.health()::raiseAlert),
-          cluster);
+          cluster,
+          savesEntries ? disk : null);
     };
   }
 }

@@ -27,6 +27,7 @@ import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.FakeStorageNodes;
 import io.yardmaster.query.testing.TestWarehouse;
 import io.yardmaster.resultcache.store.KeyedViewStore;
+import io.yardmaster.resultcache.store.ResultCache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +59,12 @@ class KeyedViewTest {
 
   @Test
   void answersAtEveryImageWithoutAScan() {
+    startExecutor(Settings.DEFAULTS.with(ResultCache.VERIFIED_ROWS_PER_SECOND, "0"), "64MiB");
     List<LogicalPlan> plans =
         List.of(createJoin(Kind.INNER), createJoin(Kind.LEFT), createJoin(Kind.ANTI));
     plans.forEach(this::buildView);
     List<MetadataImage> images = new ArrayList<>();
-    double scannedRowCount = fixture.getCount("yardmaster.query.scan.rows");
+    var _ = fixture.nodes.takeScannedTabletCount();
 
     for (int step = 0; step < 20; step++) {
       warehouse.loadRandomRows(random.nextBoolean() ? events : shipments, 5, random);
@@ -73,7 +75,39 @@ class KeyedViewTest {
       fixture.advanceClock(Duration.ofSeconds(random.nextInt(3)));
     }
 
-    assertThat(fixture.getCount("yardmaster.query.scan.rows")).isEqualTo(scannedRowCount);
+    assertThat(fixture.nodes.takeScannedTabletCount()).isZero();
+  }
+
+  /** A view of the first 5 rows keeps 74, so it could answer until 69 have left. */
+  @Test
+  void refillsTopRowsBeforeTheyAreUsedUp() {
+    Table orders = warehouse.createUnpartitionedTable("orders", 2);
+    Table deliveries = warehouse.createUnpartitionedTable("deliveries", 2);
+    for (long id = 0; id < 200; id++) {
+      warehouse.loadRow(orders, 1L, id, 0L, 0L);
+      warehouse.loadRow(deliveries, 1L, 1_000 + id, 0L, 0L);
+    }
+    PlanNode.Join.Key key =
+        PlanNode.Join.Key.newBuilder().setLeftColumn(ID).setRightColumn(ID).build();
+    LogicalPlan plan =
+        new LogicalPlan.Sort(
+            new LogicalPlan.Join(
+                Kind.ANTI, scanTable(orders), scanTable(deliveries), List.of(key), null, 200),
+            List.of(PlanNode.Sort.Key.newBuilder().setColumn(ID).build()),
+            /* offset= */ 0,
+            OptionalLong.of(5));
+    buildView(plan);
+    double buildCount = countBuilds();
+
+    for (long id = 0; id < 150; id++) {
+      warehouse.loadRow(deliveries, 1L, id, 0L, 0L);
+      fixture.advanceClock(Duration.ofSeconds(1));
+
+      assertThat(runQuery(plan, warehouse.getImage())).isTrue();
+      if (id == 40 || id == 60) {
+        assertThat(countBuilds() - buildCount).isEqualTo(id == 40 ? 0 : 1);
+      }
+    }
   }
 
   @Test
@@ -300,10 +334,14 @@ class KeyedViewTest {
   }
 
   private void startExecutor(String cacheBytes) {
+    startExecutor(Settings.DEFAULTS, cacheBytes);
+  }
+
+  private void startExecutor(Settings settings, String cacheBytes) {
     fixture =
         new ExecutorFixture(
             warehouse,
-            Settings.DEFAULTS
+            settings
                 .with(AdmissionSettings.RESULT_CACHE_BYTES, cacheBytes)
                 .with(KeyedViewStore.MIN_ROW_COUNT, "0"));
   }

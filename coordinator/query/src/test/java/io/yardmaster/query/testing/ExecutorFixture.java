@@ -20,6 +20,7 @@ import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.resultcache.disk.DiskContext;
 import io.yardmaster.resultcache.store.CacheEnvironment;
 import io.yardmaster.resultcache.store.ResultCache;
 import java.time.Duration;
@@ -45,12 +46,18 @@ public final class ExecutorFixture {
   public final List<String> alerts = new CopyOnWriteArrayList<>();
   public final Admission admission;
   public final QueryExecutor executor;
+  private ResultCache cache;
   private final TestWarehouse warehouse;
   public final ClusterTopology topology;
   private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
   private final List<Thread> readerThreads = new ArrayList<>();
 
   public ExecutorFixture(TestWarehouse warehouse, Settings settings) {
+    this(warehouse, settings, null);
+  }
+
+  /** {@code disk} is null for a cache without files. */
+  public ExecutorFixture(TestWarehouse warehouse, Settings settings, DiskContext disk) {
     this.warehouse = warehouse;
     topology = new ClusterTopology(warehouse::getImage, eventLoop);
     nodes = new FakeStorageNodes(warehouse, eventLoop);
@@ -72,21 +79,27 @@ public final class ExecutorFixture {
             admission,
             new Random(1),
             dispatcher ->
-                ResultCache.start(
-                    new CacheEnvironment(
-                        settings,
-                        meterRegistry,
-                        admission,
-                        warehouse::getImage,
-                        deltas,
-                        image ->
-                            DispatchingViewScanner.createDetached(
-                                    dispatcher, admission.getClock(), image)
-                                .withPacing(admission),
-                        Runnable::run,
-                        Runnable::run,
-                        new Random(1),
-                        alerts::add)));
+                cache =
+                    ResultCache.start(
+                        new CacheEnvironment(
+                            settings,
+                            meterRegistry,
+                            admission,
+                            warehouse::getImage,
+                            deltas,
+                            image ->
+                                DispatchingViewScanner.createDetached(
+                                        dispatcher, admission.getClock(), image)
+                                    .withPacing(admission),
+                            Runnable::run,
+                            Runnable::run,
+                            new Random(1),
+                            alerts::add),
+                        disk));
+  }
+
+  public ResultCache getCache() {
+    return cache;
   }
 
   public synchronized void markNodeDead(long nodeId) {

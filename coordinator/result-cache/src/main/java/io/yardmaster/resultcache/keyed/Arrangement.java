@@ -1,17 +1,17 @@
 package io.yardmaster.resultcache.keyed;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
-import java.util.Iterator;
-import java.nio.ByteBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.delta.Delta;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -38,7 +38,8 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
   }
 
   /** Reads what {@link #encodeChunks} returned for the same layout in the same release. */
-  public static Arrangement decodeChunks(KeyedColumns layout, long version, Iterator<ByteBuffer> chunks) {
+  public static Arrangement decodeChunks(
+      KeyedColumns layout, long version, Iterator<ByteBuffer> chunks) {
     List<HashRun> runs = new ArrayList<>();
     while (chunks.hasNext()) {
       runs.add(HashRun.decodeChunks(layout, chunks));

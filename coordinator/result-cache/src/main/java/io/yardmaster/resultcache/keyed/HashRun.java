@@ -1,19 +1,19 @@
 package io.yardmaster.resultcache.keyed;
 
-import io.yardmaster.protocol.DataType;
-import com.google.common.primitives.Ints;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
-import java.util.Iterator;
-import com.google.common.io.ByteStreams;
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
-import java.nio.ByteBuffer;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;

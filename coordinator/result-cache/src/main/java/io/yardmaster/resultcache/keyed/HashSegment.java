@@ -1,17 +1,16 @@
 package io.yardmaster.resultcache.keyed;
 
-import io.yardmaster.protocol.DataType;
 import com.google.common.io.ByteArrayDataOutput;
-import java.nio.ByteBuffer;
 import com.google.common.primitives.Ints;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.run.PackedVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -46,7 +46,9 @@ public final class KeyColumn {
     ranks.unpack(start, end, output);
   }
 
-  /** Returns the ranks in [{@code start}, {@code end}) that pass {@code filter}. Requires strings. */
+  /**
+   * Returns the ranks in [{@code start}, {@code end}) that pass {@code filter}. Requires strings.
+   */
   int[] findCandidates(SubstringFilter filter, int start, int end) {
     return filter.findCandidates(((PlainColumn) dictionary).values(), start, end);
   }

@@ -1,18 +1,19 @@
 package io.yardmaster.resultcache.run;
 
-import org.jspecify.annotations.Nullable;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the rows for whose key at {@code keyIndex}, as the only column, a predicate is TRUE.
  *
  * @param prefilter passes at least those keys
  */
-public record KeyPredicate(int keyIndex, Evaluator predicate, @Nullable SubstringFilter prefilter) implements KeyCondition {
+public record KeyPredicate(int keyIndex, Evaluator predicate, @Nullable SubstringFilter prefilter)
+    implements KeyCondition {
   @Override
   public BitSet findRanks(KeyColumn key) {
     BitSet matches = new BitSet();
@@ -20,7 +21,9 @@ public record KeyPredicate(int keyIndex, Evaluator predicate, @Nullable Substrin
       RequestControl.checkCurrent();
       int end = Math.min(key.getCardinality(), start + Batch.TARGET_ROW_COUNT);
       int[] ranks =
-          prefilter == null ? Batch.createRowRange(start, end) : key.findCandidates(prefilter, start, end);
+          prefilter == null
+              ? Batch.createRowRange(start, end)
+              : key.findCandidates(prefilter, start, end);
       if (ranks.length > 0) {
         Vector results = predicate.evaluate(Batch.of(ranks.length, key.selectRanks(ranks)));
         for (int index = 0; index < ranks.length; index++) {

@@ -1,13 +1,13 @@
 package io.yardmaster.resultcache.run;
 
 import com.google.common.io.ByteArrayDataOutput;
-import java.nio.ByteBuffer;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

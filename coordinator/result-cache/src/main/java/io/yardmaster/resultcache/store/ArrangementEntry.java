@@ -9,6 +9,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.keyed.Arrangement;
 import io.yardmaster.resultcache.keyed.HashRun;
 import io.yardmaster.resultcache.keyed.KeyedColumns;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,7 +63,8 @@ final class ArrangementEntry {
   }
 
   /**
-   * Scans the partition after the running build, unless the arrangement then has {@code layout}.
+   * Restores or scans the partition after the running build, unless the arrangement then has {@code
+   * layout}.
    *
    * @param otherColumns those that other views will soon need
    */
@@ -84,8 +87,13 @@ final class ArrangementEntry {
             _ ->
                 hasColumns(layout)
                     ? completedFuture(true)
-                    : scanColumns(
-                        widenLayout(layout, otherColumns.get()), scannerFactory, spentNanos))
+                    : restoreColumns(layout)
+                        .exceptionallyCompose(
+                            _ ->
+                                scanColumns(
+                                    widenLayout(layout, otherColumns.get()),
+                                    scannerFactory,
+                                    spentNanos)))
         .whenComplete(
             (_, _) -> {
               recordUse();
@@ -142,6 +150,11 @@ final class ArrangementEntry {
     }
   }
 
+  Optional<Snapshot> findSnapshot() {
+    return Optional.ofNullable(getNewest())
+        .map(rows -> SavedStates.createSnapshot(partitionId, rows));
+  }
+
   synchronized void close() {
     isClosed = true;
     dropRows();
@@ -175,9 +188,26 @@ final class ArrangementEntry {
             image.getPartition(partitionId),
             scannerFactory.apply(image),
             spentNanos);
+    return storeRowsOf(layout, scan::scanPartition);
+  }
+
+  private CompletableFuture<Boolean> restoreColumns(KeyedColumns layout) {
+    List<Column> columns = services.savedStates.findRestorableColumns(partitionId, layout);
+    Partition partition = services.environment.newestImage().get().partitions().get(partitionId);
+    if (columns == null || partition == null || getNewest() != null) {
+      return KeyedServices.createFailure("partitionId=%d has no saved arrangement", partitionId);
+    }
+    KeyedColumns savedLayout = new KeyedColumns(columns, columns.indexOf(layout.getKey()));
+    return storeRowsOf(
+        savedLayout, () -> services.savedStates.restoreArrangement(partition, savedLayout));
+  }
+
+  private CompletableFuture<Boolean> storeRowsOf(
+      KeyedColumns layout, Supplier<CompletableFuture<Arrangement>> build) {
     DeltaSource.Subscription newSubscription =
         services.entries.deltas().subscribe(partitionId, layout.columns());
-    return scan.scanPartition()
+    return build
+        .get()
         .thenApply(rows -> storeBuild(rows, newSubscription))
         .whenComplete(
             (_, failure) -> {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.keyed.Arrangement;
 import io.yardmaster.resultcache.keyed.KeyedInputs;
 import io.yardmaster.resultcache.keyed.KeyedView;
@@ -66,11 +67,26 @@ final class ArrangementStore {
     long rowCount = 0;
     for (long partitionId : source.partitionIds()) {
       ArrangementEntry entry = entries.get(new Key(partitionId, source.layout().getKey()));
-      if (entry == null || !entry.hasColumns(source.layout())) {
+      if ((entry == null || !entry.hasColumns(source.layout()))
+          && services.savedStates.findRestorableColumns(partitionId, source.layout()) == null) {
         rowCount += image.getPartition(partitionId).rowCount();
       }
     }
     return rowCount;
+  }
+
+  /** Returns whether the previous process has kept rows for each source of {@code view}. */
+  boolean wereInputsSaved(KeyedView view) {
+    return view.sources().stream()
+        .allMatch(
+            source ->
+                source.partitionIds().stream()
+                    .anyMatch(
+                        id -> services.savedStates.wasRecentlyRestorable(id, source.layout())));
+  }
+
+  List<Snapshot> listSnapshots() {
+    return entries.values().stream().flatMap(entry -> entry.findSnapshot().stream()).toList();
   }
 
   boolean hasInputs(KeyedView view) {

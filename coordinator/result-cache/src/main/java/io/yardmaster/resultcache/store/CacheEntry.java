@@ -10,6 +10,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.delta.Delta;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewState;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -284,6 +285,19 @@ final class CacheEntry {
       }
     }
     return Optional.empty();
+  }
+
+  /** Like {@link #findNewestState}, with its version. */
+  synchronized Optional<Snapshot> findSnapshot() {
+    return versions.descendingMap().entrySet().stream()
+        .filter(version -> isMaintained() && version.getValue().isStored)
+        .findFirst()
+        .map(
+            version ->
+                SavedStates.createSnapshot(
+                    key,
+                    version.getKey(),
+                    requireNonNull(version.getValue().retainedState).getViewState()));
   }
 
   /** Replaces the newest state, once it is computed, by an equivalent one from {@code rewrite}. */

@@ -19,7 +19,7 @@ final class EntryRefresher {
   private static final long COST_PER_IDLE_SECOND = 200;
 
   /** For upserts the nodes look up every changed key, which can take cores. */
-  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
+  static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
 
   private final EventLoop clock;
   private final AtomicInteger callCount = new AtomicInteger();

@@ -156,8 +156,12 @@ final class KeyedEntry {
   }
 
   /** Like {@link #planBuild}, for views whose present states answer until the build has ended. */
-  synchronized Optional<Runnable> planRefill(List<ViewDefinition> definitions, MetadataImage image) {
-    if (definitions.isEmpty() || queues.size() != 1 || !hasStates() || !costs.shouldBuild(/* hasStates= */ true, image)) {
+  synchronized Optional<Runnable> planRefill(
+      List<ViewDefinition> definitions, MetadataImage image) {
+    if (definitions.isEmpty()
+        || queues.size() != 1
+        || !hasStates()
+        || !costs.shouldBuild(/* hasStates= */ true, image)) {
       return Optional.empty();
     }
     List<OuterView> views = new ArrayList<>();
@@ -273,6 +277,8 @@ final class KeyedEntry {
         needed.stream().filter(outer -> outer.queue == null).distinct().toList();
     if (queues.isEmpty() || !missing.isEmpty()) {
       arrangements.recordMiss(view);
+      // After a restart, a scan of each panel before its build would cost more than all restores.
+      recurs |= minAge.isZero() && arrangements.wereInputsSaved(view);
       if (!recurs || !canBuild(missing.size()) || !costs.shouldBuild(!queues.isEmpty(), image)) {
         return new Access.Scan();
       }
@@ -376,19 +382,25 @@ final class KeyedEntry {
       for (int count = 0; count < CATCH_UP_COUNT; count++) {
         catchUp =
             catchUp.thenCompose(
-                _ -> built.readState(previous -> readInputs(services.environment.newestImage().get(), previous)));
+                _ ->
+                    built.readState(
+                        previous ->
+                            readInputs(services.environment.newestImage().get(), previous)));
       }
       var _ =
           catchUp
               .handle((_, _) -> true)
-              .thenCompose(_ -> first.takeOverViews(built, fingerprint -> isInQueue(fingerprint, built)))
+              .thenCompose(
+                  _ -> first.takeOverViews(built, fingerprint -> isInQueue(fingerprint, built)))
               .whenComplete((_, failure) -> removeQueue(built, failure == null ? first : null));
     }
   }
 
   private synchronized boolean isInQueue(HashCode fingerprint, KeyedStateQueue queue) {
     OuterView outer = outerViews.get(fingerprint);
-    return outer != null && outer.queue != null && (queue.equals(outer.queue) || queue.equals(outer.refillQueue));
+    return outer != null
+        && outer.queue != null
+        && (queue.equals(outer.queue) || queue.equals(outer.refillQueue));
   }
 
   private synchronized void removeQueue(

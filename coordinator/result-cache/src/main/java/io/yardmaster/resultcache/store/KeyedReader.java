@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.store;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.admission.Budget;
@@ -181,7 +182,9 @@ public final class KeyedReader implements AutoCloseable {
   /** Replaces the views whose first rows keep leaving, while they can still answer. */
   private void refillViews(KeyedEntry entry, KeyedState state, ViewLookup lookup) {
     List<ViewState> states =
-        Lists.transform(lookup.getViews(), view -> requireNonNull(state.outerStates().get(view.getFingerprint())));
+        Lists.transform(
+            lookup.getViews(),
+            view -> requireNonNull(state.outerStates().get(view.getFingerprint())));
     if (callOrSkip(() -> new Answer.Rebuild(lookup.listRefills(states, this::reserveBytes)))
         instanceof Answer.Rebuild(List<ViewDefinition> views)) {
       entry.planRefill(views, image).ifPresent(Runnable::run);

@@ -38,6 +38,7 @@ final class KeyedServices {
   final KeyedMissHistory missHistory = new KeyedMissHistory();
   final EntryServices entries;
   final CacheEnvironment environment;
+  final SavedStates savedStates;
   final MemoryPool workingMemory;
 
   /** For the steps of merges. It is separate, since a failed merge drops a shared arrangement. */
@@ -46,7 +47,12 @@ final class KeyedServices {
   private final EntryStore store;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  KeyedServices(CacheEnvironment environment, EntryServices entries, EntryStore store) {
+  KeyedServices(
+      CacheEnvironment environment,
+      EntryServices entries,
+      EntryStore store,
+      SavedStates savedStates) {
+    this.savedStates = savedStates;
     this.environment = environment;
     this.entries = entries;
     this.store = store;

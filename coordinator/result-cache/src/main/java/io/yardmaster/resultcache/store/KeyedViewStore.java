@@ -9,6 +9,7 @@ import com.google.common.collect.SetMultimap;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.keyed.KeyedView;
 import java.util.Collection;
 import java.util.List;
@@ -86,6 +87,15 @@ public final class KeyedViewStore {
                     .noneMatch(source -> source.partitionIds().isEmpty()))
         .map(entry -> new KeyedVerifier(entry, services, arrangements))
         .toList();
+  }
+
+  /** Outer views are not saved, since they follow from the arrangements without a scan. */
+  List<Snapshot> listSnapshots() {
+    return arrangements.listSnapshots();
+  }
+
+  void refreshArrangements(MetadataImage image) {
+    arrangements.sweepEntries(image);
   }
 
   void removeAllEntries() {

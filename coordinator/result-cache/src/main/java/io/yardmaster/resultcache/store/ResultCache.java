@@ -7,10 +7,16 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.disk.DiskCache;
+import io.yardmaster.resultcache.disk.DiskContext;
+import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of views by partition, which advance to each query's version with the deltas of the
@@ -54,7 +60,10 @@ public final class ResultCache {
   private final KeyedViewStore keyedViews;
   private final KeyFilters keyFilters;
 
-  private ResultCache(CacheEnvironment environment, EntryCopier copier) {
+  private final @Nullable DiskCache disk;
+
+  private ResultCache(
+      CacheEnvironment environment, EntryCopier peers, @Nullable DiskContext diskContext) {
     Admission admission = environment.admission();
     this.environment = environment;
     services =
@@ -71,24 +80,29 @@ public final class ResultCache {
     auditor = new MaintenanceAuditor(services.deltas());
     refresher = new EntryRefresher(services.clock());
     policy = new BuildPolicy(store, services);
-    scheduler = new BuildScheduler(environment, services, store, policy, copier);
+    disk = diskContext == null ? null : new DiskCache(environment, diskContext, new UsedStates());
+    SavedStates savedStates = new SavedStates(disk, services);
+    scheduler =
+        new BuildScheduler(
+            environment, services, store, policy, new RestoringEntryCopier(savedStates, peers));
     compactor = new EntryCompactor(services);
     keyFilters = new KeyFilters(environment, scheduler::createBackgroundScanner);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
-    keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store));
+    keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store, savedStates));
   }
 
-  /** Starts a cache that has no peers. */
-  public static ResultCache start(CacheEnvironment environment) {
-    return new ResultCache(environment, EntryCopier.NONE).startTimers();
+  /** Starts a cache that has no peers, and no files if {@code disk} is null. */
+  public static ResultCache start(CacheEnvironment environment, @Nullable DiskContext disk) {
+    return new ResultCache(environment, EntryCopier.NONE, disk).startTimers();
   }
 
   /** Starts a cache that exchanges entries with the other coordinators of {@code cluster}. */
-  public static ResultCache start(CacheEnvironment environment, ClusterContext cluster) {
+  public static ResultCache start(
+      CacheEnvironment environment, ClusterContext cluster, @Nullable DiskContext disk) {
     DeltaSource deltas = environment.deltas();
     Executor executor = environment.buildExecutor();
     ResultCache cache =
-        new ResultCache(environment, new PeerEntryCopier(cluster, deltas, executor));
+        new ResultCache(environment, new PeerEntryCopier(cluster, deltas, executor), disk);
     new EntryServer(cache.store, cache.policy, deltas, cluster.metadata(), executor)
         .registerMethods(cluster.peerServer());
     cache.scheduler.assumeRecurrenceFor(RECOVERY_DURATION);
@@ -117,11 +131,57 @@ public final class ResultCache {
     store.removeAllEntries();
     keyedViews.removeAllEntries();
     keyFilters.removeAllFilters();
+    if (disk != null) {
+      disk.deleteAllFiles();
+    }
+  }
+
+  /** Writes what a restart needs and the disk still lacks. See {@link DiskCache#stop}. */
+  public CompletableFuture<?> saveEntries() {
+    return disk == null ? CompletableFuture.allOf() : disk.stop();
+  }
+
+  /** The entries and arrangements that are kept up to date for queries. */
+  private final class UsedStates implements DiskCache.StateSource {
+    @Override
+    public List<Snapshot> listStates() {
+      List<Snapshot> states = new ArrayList<>(keyedViews.listSnapshots());
+      listUsedEntries().forEach(entry -> entry.findSnapshot().ifPresent(states::add));
+      return states;
+    }
+
+    @Override
+    public void refreshStates() {
+      MetadataImage image = environment.newestImage().get();
+      keyedViews.refreshArrangements(image);
+      for (CacheEntry entry : listUsedEntries()) {
+        PartitionTablets tablets = entry.findTablets(image);
+        if (tablets != null && entry.isMaintained()) {
+          var _ = entry.getState(tablets.getVersion(), tablets.estimateScanCost());
+        }
+      }
+    }
+
+    private List<CacheEntry> listUsedEntries() {
+      long nowNanos = services.clock().nanoTime();
+      return store.listStoredEntries().stream()
+          .filter(
+              entry ->
+                  entry
+                          .getStatistics()
+                          .getIdleTime(nowNanos)
+                          .compareTo(EntryRefresher.MAX_IDLE_TIME)
+                      < 0)
+          .toList();
+    }
   }
 
   @CanIgnoreReturnValue
   private ResultCache startTimers() {
     scheduleSweep();
+    if (disk != null) {
+      disk.start();
+    }
     new EntryVerifier(
             environment,
             services.metrics(),

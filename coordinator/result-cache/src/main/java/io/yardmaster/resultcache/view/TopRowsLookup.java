@@ -139,7 +139,11 @@ final class TopRowsLookup implements ViewLookup {
   /** Returns whether no cutoff precedes the first {@code rowCount} rows, whatever the bounds. */
   private boolean hasRows(List<ViewRead> reads, int rowCount, WorkingMemory memory) {
     return reader.selectRows(
-            reads, 0, rowCount, memory, rows -> selectFirstRows(rows, rowCount, _ -> true, _ -> true))
+            reads,
+            0,
+            rowCount,
+            memory,
+            rows -> selectFirstRows(rows, rowCount, _ -> true, _ -> true))
         != null;
   }
 

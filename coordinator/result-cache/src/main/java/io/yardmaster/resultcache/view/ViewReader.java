@@ -1,7 +1,5 @@
 package io.yardmaster.resultcache.view;
 
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.resultcache.run.SubstringFilter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,6 +9,7 @@ import com.google.common.hash.Hashing;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCodec;
 import io.yardmaster.engine.expression.RowFilter;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
@@ -19,6 +18,7 @@ import io.yardmaster.resultcache.run.KeyCondition;
 import io.yardmaster.resultcache.run.KeyPredicate;
 import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
+import io.yardmaster.resultcache.run.SubstringFilter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -196,7 +196,7 @@ final class ViewReader {
         new KeyPredicate(
             keys.indexOf(key),
             InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type())),
- key.type().equals(Types.STRING) ? SubstringFilter.tryCreate(predicate) : null));
+            key.type().equals(Types.STRING) ? SubstringFilter.tryCreate(predicate) : null));
     return true;
   }
 

@@ -1,11 +1,10 @@
 package io.yardmaster.resultcache.keyed;
 
-import com.google.common.collect.Iterators;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.type.Types;
@@ -17,6 +16,7 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.delta.Delta;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +68,9 @@ class ArrangementTest {
         assertThat(readAllRows(previous).equals(previousModel)).isTrue();
         Arrangement decoded =
             Arrangement.decodeChunks(
-                layout, version, Iterators.transform(rows.encodeChunks().iterator(), ByteBuffer::wrap));
+                layout,
+                version,
+                Iterators.transform(rows.encodeChunks().iterator(), ByteBuffer::wrap));
         assertThat(readAllRows(decoded).equals(HashMultiset.create(model))).isTrue();
         assertKeysAndBound(decoded);
         Arrangement reverted = rows.applyDeltas(version - 1, layout, List.of(delta.invert()));

@@ -51,7 +51,8 @@ class SubstringFilterTest {
     return new Expr.Call(
         "like",
         Types.BOOLEAN,
-        List.of(new Expr.ColumnReference(0, Types.STRING), new Expr.Constant(Types.STRING, pattern)));
+        List.of(
+            new Expr.ColumnReference(0, Types.STRING), new Expr.Constant(Types.STRING, pattern)));
   }
 
   private String createString(int maxLength) {

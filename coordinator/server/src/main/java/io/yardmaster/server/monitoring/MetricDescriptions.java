@@ -89,6 +89,11 @@ final class MetricDescriptions implements MeterFilter {
           "Comparisons of a cache entry with a fresh scan";
       case "yardmaster.query.result_cache.entries" -> "Entries in the result cache";
       case "yardmaster.query.result_cache.bytes" -> "Size of the result cache";
+      case "yardmaster.query.result_cache.disk_bytes" -> "Size of the result cache's files";
+      case "yardmaster.query.result_cache.disk_written_bytes" ->
+          "Bytes written to the result cache's files";
+      case "yardmaster.query.result_cache.disk_restores" ->
+          "Cache entries and rows of keyed views that were restored from files, or could not be";
       case "yardmaster.rpc.calls" -> "Calls to storage nodes and coordinators, by lane";
       case "yardmaster.rpc.request.bytes" -> "Request bytes of outgoing calls, by lane";
       case "yardmaster.rpc.unanswered.calls" ->

@@ -157,6 +157,7 @@ public final class CoordinatorHost extends Host {
             background,
             scheduler.getRandom(),
             alert -> loop.execute(() -> scheduler.checkRule(false, Rule.S13, "%s", alert))),
-        context);
+        context,
+        /* disk= */ null);
   }
 }
