@@ -20,3 +20,18 @@ Only the chosen options were built.
 **The evidence cannot be concatenated.** A commit lists nodes, and excludes single replicas on them. A node that staged only the first table would count for the second, so `JointCommit` derives the exclusions again (`JointEvidenceTest`).
 
 **A partial update that can create keys with a time default is refused.** A stream stages it twice under two `txn_id`s and aborts one, which parts with a common id cannot do.
+
+## Measurements
+
+One run on 12 cores of a shared machine, with one coordinator, three nodes, and two tables of 8 buckets. An order is one row in the first table and two in the second. Times are p50 / p99 in ms.
+
+| Work | In a transaction | As two statements |
+|---|---|---|
+| Orders from one connection | 12 a second; 94 / 107 | 23 a second; 41 / 61 |
+| From 16 | 227; 42 / 241 | 105; 131 / 247 |
+| From 64 | 260; 234 / 426 | 160; 288 / 1,689 |
+| `INSERT ... SELECT` of 1 million rows in all (two runs) | 0.8 and 0.6 s | 0.6 s |
+| Of 10 million | 3.7 s, of which the commit took 2.8 | 1.9 s |
+
+The rates depend on the rowsets that earlier cases had left, and the case of 16 ran first. They are probably those of the version budget, which a transaction waits for as an ungrouped load.
+A large transaction takes twice as long, because its rows go through a file and its tables are written in turn.

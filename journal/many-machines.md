@@ -65,3 +65,7 @@ The gaps themselves explain under 0.1 billion missed rows on each; over a billio
 All six held the same 1.3 GB of deltas, so that work does not divide.
 
 Closing the key index's shared memory arenas took 6% of the coordinators' CPU time, because each close interrupts every thread. No local profile had shown that, and [it is fixed](bugs/key-index-native-memory.md).
+
+## Third run: with owners of cached queries
+
+**Question.** With each costly query on one or two owners, does a third of the target hold with its panels, through the peak? If so, what stops the whole target? And how long do loads stall when the master or a zone fails at that size?
