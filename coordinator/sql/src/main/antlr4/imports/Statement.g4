@@ -203,7 +203,7 @@ partitionKey: '(' partitionValue (',' partitionValue)* ')';
 
 partitionValue: constantValue | 'MAXVALUE';
 
-distributionClause: 'DISTRIBUTED' 'BY' ('HASH' identifierList | 'RANDOM') ('BUCKETS' (INTEGER_LITERAL | 'AUTO'))?;
+distributionClause: 'DISTRIBUTED' 'BY' ('HASH' identifierList | 'RANDOM') ('BUCKETS' (INTEGER_LITERAL | auto='AUTO'))?;
 
 propertiesClause: 'PROPERTIES' propertyList;
 

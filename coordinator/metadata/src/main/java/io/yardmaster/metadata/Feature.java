@@ -153,6 +153,15 @@ public enum Feature {
   /** Heartbeats report failed probes, and a coordinator that keeps failing them owns no tables. */
   SUSPENDED_OWNERS(4),
 
+  /** Widened columns (see {@link StoredColumns}), and the commits that they refuse. */
+  WIDENED_COLUMNS(4),
+
+  /** A table's replication factor can change, and a partition can have its own. */
+  REPLICATION_CHANGES(4),
+
+  /** {@code BUCKETS AUTO} sizes new partitions from earlier ones. */
+  AUTOMATIC_BUCKETS(4),
+
   /** The record {@code PurgeLabels}. */
   LABEL_PURGE(4);
 

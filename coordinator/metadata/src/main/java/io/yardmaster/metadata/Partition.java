@@ -134,6 +134,16 @@ public record Partition(
     return later == null || later.visibleVersion >= committedVersion;
   }
 
+  /**
+   * Returns how many voting replicas each tablet should have. The layout's factor, which bounds a
+   * majority, is lower until every tablet has that many (S9).
+   */
+  public int getTargetReplicationFactor() {
+    return definition.getReplicationFactor() == 0
+        ? layout.getReplicationFactor()
+        : definition.getReplicationFactor();
+  }
+
   /** Returns about how many rows the partition stores. */
   public long rowCount() {
     return statistics.storedRowCount();

@@ -131,7 +131,7 @@ public record Table(
         Schema.newBuilder()
             .setKeyModel(definition.getKeyModel())
             .setKeyColumnCount(definition.getKeyColumnCount());
-    definition.getColumnsList().forEach(column -> schema.addColumns(column.getColumn()));
+    getColumns().forEach(column -> schema.addAllColumns(StoredColumns.listStoredColumns(column)));
     if (definition.hasDeleteMarkerColumnId()) {
       schema.setDeleteMarkerColumnId(definition.getDeleteMarkerColumnId());
     }
@@ -164,6 +164,11 @@ public record Table(
 
   public Optional<Companion> findCompanion(long companionId) {
     return companions.stream().filter(companion -> companion.getId() == companionId).findAny();
+  }
+
+  /** Returns the columns as plans and loads name them. */
+  public List<Column> getColumns() {
+    return definition.getColumnsList().stream().map(ColumnDefinition::getColumn).toList();
   }
 
   public List<Column> getKeyColumns() {

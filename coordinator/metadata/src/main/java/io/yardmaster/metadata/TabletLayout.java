@@ -136,7 +136,11 @@ public final class TabletLayout {
 
   /** Returns how many voting replicas form a majority; never fewer than the factor's (S9). */
   public int getMajority(int bucket) {
-    return Math.max(replicationFactor, countVoters(bucket, _ -> true)) / 2 + 1;
+    return computeMajority(replicationFactor, countVoters(bucket, _ -> true));
+  }
+
+  public static int computeMajority(int replicationFactor, int voterCount) {
+    return Math.max(replicationFactor, voterCount) / 2 + 1;
   }
 
   /** Returns whether the voting replicas that pass {@code slotTest} form a majority. */
@@ -183,6 +187,22 @@ public final class TabletLayout {
 
   public List<Tablet> getTablets() {
     return IntStream.range(0, getBucketCount()).mapToObj(this::getTablet).toList();
+  }
+
+  /** Returns the layout whose factor is as near {@code targetFactor} as its voters allow (S9). */
+  public TabletLayout approachReplicationFactor(long newJournalIndex, int targetFactor) {
+    if (targetFactor == replicationFactor) {
+      return this;
+    }
+    int minVoterCount =
+        IntStream.range(0, getBucketCount())
+            .map(bucket -> countVoters(bucket, _ -> true))
+            .min()
+            .orElse(0);
+    int newFactor = Math.min(targetFactor, Math.max(replicationFactor, minVoterCount));
+    return newFactor == replicationFactor
+        ? this
+        : new TabletLayout(newJournalIndex, newFactor, getTablets());
   }
 
   /** Returns the layout after applying {@code change} to each tablet. */

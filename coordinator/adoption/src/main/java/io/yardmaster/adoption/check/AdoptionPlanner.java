@@ -248,6 +248,9 @@ public final class AdoptionPlanner {
     TabletLayout layout = hasListedTablets ? listed.layout() : observed.partition().layout();
     int voterCount =
         layout.getTablets().stream().mapToInt(tablet -> tablet.getVoters().size()).min().orElse(0);
+    if (hasListedTablets && listed.definition().getReplicationFactor() != 0) {
+      return; // The export has caught an ALTER TABLE whose surplus replicas repair was removing.
+    }
     // The nodes can still hold the source of a finished move.
     if (voterCount > layout.getReplicationFactor() + (hasListedTablets ? 0 : 1)) {
       findings.add(

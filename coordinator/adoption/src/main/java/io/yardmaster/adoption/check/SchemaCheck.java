@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.check;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.StoredReplica;
@@ -92,7 +93,7 @@ record SchemaCheck(Table table, List<ObservedPartition> partitions, List<Finding
         continue;
       }
       if (isEquivalent(stored, column)) {
-        column.setColumn(stored);
+        column.setColumn(StoredColumns.withLineage(stored, StoredColumns.getLineage(column.getColumn())));
       } else {
         addMismatch(
             replica,

@@ -1,5 +1,11 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.metadata.proto.ColumnLineage;
+import java.util.Base64;
+import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
@@ -92,7 +98,17 @@ final class DdlDecoder {
     }
     // A generated name has any prefix that its table was given.
     checkValid(!line.name().isBlank(), "Partition id=%d has no name", line.id());
-    return partition.setName(line.name()).setBucketCount(line.tablets().size()).build();
+    checkValid(
+        line.replicationNum() >= (line.targetReplicationNum() == 0 ? 0 : 1)
+            && line.replicationNum() <= line.targetReplicationNum(),
+        "replication_num=%d, expected 1 to target_replication_num=%d",
+        line.replicationNum(),
+        line.targetReplicationNum());
+    return partition
+        .setName(line.name())
+        .setBucketCount(line.tablets().size())
+        .setReplicationFactor(line.targetReplicationNum())
+        .build();
   }
 
   static boolean startsAtMinimum(TableDefinition table, PartitionDefinition partition) {
@@ -176,7 +192,19 @@ final class DdlDecoder {
                   .getColumnBuilder()
                   .setDefaultValue(ColumnTypes.parseLiteral(time, column, DefinitionOrigin.STORED));
             });
+    line.columnLineages().forEach((name, lineage) -> restoreLineage(table, name, lineage));
     return table.build();
+  }
+
+  private static void restoreLineage(TableDefinition.Builder table, String name, String encoded) {
+    ColumnDefinition.Builder column = table.getColumnsBuilder(Tables.getColumnIndex(table, name));
+    try {
+      ColumnLineage lineage = ColumnLineage.parseFrom(Base64.getDecoder().decode(encoded));
+      column.setColumn(StoredColumns.withLineage(column.getColumn(), lineage));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT, "column_lineages has an invalid value for column '%s'".formatted(name), e);
+    }
   }
 
   private static Int2IntMap mapColumnIds(TableDefinition definition, TableLine line) {

@@ -240,6 +240,8 @@ final class ManifestDecoder {
         !line.indexedColumnIds().isEmpty(),
         "indexed_column_ids",
         ManifestLine.LATEST_FORMAT_VERSION);
+    checkFormat(
+        !line.columnLineages().isEmpty(), "column_lineages", ManifestLine.LATEST_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);
@@ -248,12 +250,14 @@ final class ManifestDecoder {
   private void addPartition(PartitionLine line) {
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
     checkFormat(line.temporary(), "A temporary partition", ManifestLine.LEVEL_3_FORMAT_VERSION);
+    checkFormat(
+        line.targetReplicationNum() != 0, "target_replication_num", ManifestLine.LATEST_FORMAT_VERSION);
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
     TabletLayout layout =
         new TabletLayout(
             0,
-            table.definition().getReplicationFactor(),
+            line.replicationNum() == 0 ? table.definition().getReplicationFactor() : line.replicationNum(),
             line.tablets().stream().map(this::decodeTablet).toList());
     long version = checkId("visible_version", line.visibleVersion());
     VersionCounters counters = decodeCounters(line);

@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
@@ -112,7 +113,14 @@ record ManifestEncoder(MetadataImage image) {
     Map<String, Integer> columnIds = new TreeMap<>();
     Map<String, String> addedTimes = new TreeMap<>();
     Map<String, List<String>> formerNames = new TreeMap<>();
+    Map<String, String> lineages = new TreeMap<>();
     for (ColumnDefinition column : table.definition().getColumnsList()) {
+      if (StoredColumns.isWidened(column.getColumn())) {
+        lineages.put(
+            column.getName(),
+            Base64.getEncoder()
+                .encodeToString(StoredColumns.getLineage(column.getColumn()).toByteArray()));
+      }
       columnIds.put(column.getName(), column.getColumn().getColumnId());
       if (column.getFormerNamesCount() > 0 && hasLevel3Fields()) {
         formerNames.put(column.getName(), column.getFormerNamesList());
@@ -131,6 +139,7 @@ record ManifestEncoder(MetadataImage image) {
         table.definition().getNextColumnId(),
         addedTimes,
         formerNames,
+        lineages,
         getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
             ? table.definition().getIndexedColumnIdsList()
             : List.of(),
@@ -162,6 +171,8 @@ record ManifestEncoder(MetadataImage image) {
             : getDropTimeMillis(partition.id()),
         isTemporary,
         isTemporary ? new TreeMap<>(staging.getBaseVersionsMap()) : Map.of(),
+        partition.definition().getReplicationFactor() == 0 ? 0 : partition.layout().getReplicationFactor(),
+        partition.definition().getReplicationFactor(),
         IntStream.range(0, partition.layout().getBucketCount())
             .mapToObj(bucket -> encodeTablet(partition, bucket))
             .toList());

@@ -76,6 +76,7 @@ sealed interface ManifestLine {
       int nextColumnId,
       Map<String, String> addedTimes,
       Map<String, List<String>> formerColumnNames,
+      Map<String, String> columnLineages,
       List<Integer> indexedColumnIds,
       long loaderTxnId,
       long dropTimeMillis)
@@ -90,6 +91,8 @@ sealed interface ManifestLine {
       long dropTimeMillis,
       boolean temporary,
       Map<Long, Long> baseVersions,
+      int replicationNum,
+      int targetReplicationNum,
       List<TabletEntry> tablets)
       implements ManifestLine {}
 

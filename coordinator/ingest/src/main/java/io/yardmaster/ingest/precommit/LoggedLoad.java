@@ -1,5 +1,9 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.metadata.Partition;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.IntFunction;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -24,7 +28,8 @@ import java.util.function.Consumer;
 public final class LoggedLoad implements AutoCloseable {
 
   private final TransactionContext context;
-  private final SharedLogWriter writer;
+  private final IntFunction<SharedLogWriter> writersByReplicationFactor;
+  private final Set<SharedLogWriter> usedWriters = new LinkedHashSet<>();
   private final RowStreamCache cache;
   private final RowStreamReader reader;
   private final WriteSchema schema;
@@ -39,13 +44,13 @@ public final class LoggedLoad implements AutoCloseable {
 
   LoggedLoad(
       TransactionContext context,
-      SharedLogWriter writer,
+      IntFunction<SharedLogWriter> writersByReplicationFactor,
       RowStreamCache cache,
       RowStreamReader reader,
       WriteSchema schema,
       long streamId) {
     this.context = context;
-    this.writer = writer;
+    this.writersByReplicationFactor = writersByReplicationFactor;
     this.cache = cache;
     this.reader = reader;
     this.schema = schema;
@@ -112,11 +117,14 @@ public final class LoggedLoad implements AutoCloseable {
     if (rows.partitions().isEmpty()) {
       return true;
     }
+    Partition placement = SharedLog.choosePlacement(context.getImage(), rows.partitions().keySet());
+    SharedLogWriter writer = writersByReplicationFactor.apply(placement.layout().getReplicationFactor());
+    usedWriters.add(writer);
     ByteString bytes = RowStreamCodec.encodePart(rows);
     boolean isCached = cache.tryAppendPart(streamId, byteCount, bytes);
     CompletableFuture<LoggedRows.Extent> extent = new CompletableFuture<>();
     writer.appendPart(
-        new LogPart(streamId, byteCount, bytes, rows.partitions().lastKey(), released, extent),
+        new LogPart(streamId, byteCount, bytes, placement.id(), released, extent),
         deadlineNanos);
     partExtents.add(extent);
     partsWritten = CompletableFuture.allOf(partsWritten, extent);
@@ -131,7 +139,7 @@ public final class LoggedLoad implements AutoCloseable {
 
   /** Completes when all rows are durable. No part may be appended until then. */
   CompletableFuture<LoggedRows> flushRows() {
-    writer.flushParts();
+    usedWriters.forEach(SharedLogWriter::flushParts);
     return partsWritten.thenApply(_ -> describeRows());
   }
 

@@ -114,13 +114,12 @@ public final class PrecommitStore implements LoadCommitter {
 
   /** The caller must close the result, or pass it to {@link #commitLoggedLoad}. */
   public LoggedLoad openLog(WriteSchema schema) {
-    int replicationFactor =
-        context.getImage().catalog().getTable(schema.tableId()).definition().getReplicationFactor();
-    SharedLogWriter writer =
-        writersByReplicationFactor.computeIfAbsent(
-            replicationFactor, _ -> new SharedLogWriter(context));
     return new LoggedLoad(
-        context, writer, cache, reader, schema, random.nextLong(1, MAX_STREAM_ID));
+        context, this::getWriter, cache, reader, schema, random.nextLong(1, MAX_STREAM_ID));
+  }
+
+  private SharedLogWriter getWriter(int replicationFactor) {
+    return writersByReplicationFactor.computeIfAbsent(replicationFactor, _ -> new SharedLogWriter(context));
   }
 
   /** Pre-commits a load that has all its rows in memory. */

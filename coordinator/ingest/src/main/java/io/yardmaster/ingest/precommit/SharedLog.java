@@ -1,5 +1,9 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.ingest.transaction.PartitionGuard;
+import io.yardmaster.metadata.MetadataImage;
+import java.util.Collection;
+import java.util.Map;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -68,6 +72,18 @@ final class SharedLog {
                     context, id, placement.id(), placement.layout(), /* isShared= */ true));
   }
 
+  /** Returns the last of the partitions with the most replicas, whose rows a log must outlast. */
+  static Partition choosePlacement(MetadataImage image, Collection<Long> partitionIds) {
+    return partitionIds.stream()
+        .map(id -> PartitionGuard.getLivePartition(image, id))
+        .reduce((first, second) -> getFactor(first) > getFactor(second) ? first : second)
+        .orElseThrow();
+  }
+
+  private static int getFactor(Partition partition) {
+    return partition.layout().getReplicationFactor();
+  }
+
   boolean isWriting() {
     return isWriting;
   }
@@ -124,6 +140,7 @@ final class SharedLog {
 
   private CompletableFuture<CommitDecision> commitParts(
       long logPartitionId, List<LogPart> parts, long deadlineNanos) {
+    checkReplicationFactor(logPartitionId, parts);
     // A node keeps a rowset in key order, so this order saves it a sort.
     List<Segment> rows =
         parts.stream()
@@ -143,6 +160,20 @@ final class SharedLog {
         CommitOptions.UNCONDITIONAL,
         CompletableFuture.allOf(),
         deadlineNanos);
+  }
+
+  /** The factor of the partition that placed the log may have fallen before the log was created. */
+  private void checkReplicationFactor(long logPartitionId, List<LogPart> parts) {
+    Map<Long, Partition> partitions = context.getImage().partitions();
+    Partition log = partitions.get(logPartitionId);
+    for (LogPart part : parts) {
+      Partition partition = partitions.get(part.partitionId());
+      if (log != null && partition != null && getFactor(partition) > getFactor(log)) {
+        throw new YardmasterException(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            "its replication_num=%d is below that of partitionId=%d".formatted(getFactor(log), partition.id()));
+      }
+    }
   }
 
   private void recordWrite(List<LogPart> parts, long writeBytes, LoadResult result) {

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.precommit;
 
+import io.yardmaster.metadata.proto.PartitionWrite;
 import com.google.common.collect.Sets;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.CoordinatorSettings;
@@ -113,8 +114,8 @@ final class SurvivorRelocator {
     }
     LoggedRows rows = precommit.getLoggedRows();
     Partition partition =
-        PartitionGuard.getLivePartition(
-            image, precommit.getStatus().getPartitionsList().getLast().getPartitionId());
+        SharedLog.choosePlacement(
+            image, precommit.getStatus().getPartitionsList().stream().map(PartitionWrite::getPartitionId).toList());
     SharedLogWriter writer =
         writersByReplicationFactor.computeIfAbsent(
             partition.layout().getReplicationFactor(), _ -> new SharedLogWriter(context));

@@ -50,7 +50,8 @@ record AutomaticPartitioning(Table table) {
     PartitionKey key =
         actual.getListKeysCount() > 0 ? actual.getListKeys(0) : actual.getLowerBound();
     return key.getValuesCount() > 0
-        && actual.getBucketCount() == table.definition().getDistribution().getBucketCount()
+        && (table.definition().getDistribution().getIsAutomatic()
+            || actual.getBucketCount() == table.definition().getDistribution().getBucketCount())
         && definePartition(key).equals(Optional.of(actual.toBuilder().clearBucketCount().build()));
   }
 

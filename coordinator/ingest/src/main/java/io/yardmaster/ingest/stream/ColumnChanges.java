@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -139,7 +140,8 @@ final class ColumnChanges {
     for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
       ColumnDefinition current = columnsById.get(getId(mapped));
       boolean acceptsMoreValues =
-          current == null || current.getMaxLength() != mapped.getMaxLength();
+          current == null
+ || current.getMaxLength() != mapped.getMaxLength();
       if ((acceptsMoreValues && rejectsRow)
           || (current != null && !storesSameValues(mapped, current))) {
         throw new YardmasterException(
@@ -151,7 +153,8 @@ final class ColumnChanges {
   }
 
   private static boolean storesSameValues(ColumnDefinition mapped, ColumnDefinition current) {
-    return mapped.getDatetimePrecision() == current.getDatetimePrecision()
+    return mapped.getColumn().equals(current.getColumn())
+        && mapped.getDatetimePrecision() == current.getDatetimePrecision()
         && mapped.getDefaultCurrentTimestamp() == current.getDefaultCurrentTimestamp()
         && ColumnValues.holdsJson(mapped) == ColumnValues.holdsJson(current);
   }
@@ -166,7 +169,7 @@ final class ColumnChanges {
   }
 
   private static int getId(ColumnDefinition column) {
-    return column.getColumn().getColumnId();
+    return StoredColumns.getOriginalId(column.getColumn());
   }
 
   private boolean hasUntrackedKeys() {

@@ -51,6 +51,7 @@ public final class LoadTransaction {
   private final Kind kind;
   private final WriteSchema schema;
   private final long txnId;
+  private final StoredWrite storedWrite;
   private final ReplicaWriter writer;
   private final CompanionTracker companions;
   private final @Nullable PrecommitRedoLogWriter redoLog;
@@ -72,10 +73,11 @@ public final class LoadTransaction {
     this.schema = schema;
     this.txnId = txnId;
     companions = new CompanionTracker(context, schema.tableId(), twoPhase);
+    storedWrite = new StoredWrite(schema, context.getImage());
     WriteRowsRequest requestTemplate =
         WriteRowsRequest.newBuilder()
             .setTxnId(txnId)
-            .addAllColumns(schema.columns())
+            .addAllColumns(storedWrite.getColumns())
             .setPartial(schema.partial())
             .build();
     redoLog =
@@ -245,7 +247,7 @@ public final class LoadTransaction {
     effects = effects.plus(chunk.effects());
     companions.recordChunk(chunk);
     writeStartNanos = context.loop().nanoTime();
-    writer.writeChunk(chunk, last, deadlineNanos);
+    writer.writeChunk(storedWrite.convertChunk(chunk), last, deadlineNanos);
     List<WrittenChunk> writtenChunks = chunk.splitByPartition(txnId, chunkCount, schema);
     chunkCount += writtenChunks.size();
     context.cluster().changes().onWrite(writtenChunks);
@@ -303,6 +305,7 @@ public final class LoadTransaction {
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
     companions.describeCommit(builder);
+    storedWrite.describeCommit(builder, context.getImage());
     if (!effects.sumBounds().isEmpty()) {
       builder.setStoredSumBound(options.storedSumBound());
     }

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -34,6 +35,12 @@ public record WriteSchema(
 
   public List<DataType> getTypes() {
     return Lists.transform(columns, Column::getType);
+  }
+
+  /** Returns whether the rows have {@code column} with a type from before a widening. */
+  public boolean hasEarlierGeneration(Column column) {
+    return StoredColumns.hasEarlierGeneration(
+        column, id -> findColumnIndexes(List.of(id)).getFirst() >= 0);
   }
 
   /** Returns the index in {@link #columns} of each column id. */

@@ -129,8 +129,7 @@ public record ReplicaDigests(
                 .addVersions(placement.visibleVersion()));
     // A DOUBLE sum may round differently after compaction (P4).
     List<Column> columns =
-        table.definition().getColumnsList().stream()
-            .map(ColumnDefinition::getColumn)
+        table.toStorageSchema().getColumnsList().stream()
             .filter(
                 column ->
                     column.getAggregation() != Aggregation.SUM

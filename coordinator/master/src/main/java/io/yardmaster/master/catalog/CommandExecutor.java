@@ -330,14 +330,34 @@ public final class CommandExecutor {
   }
 
   private List<Placement> placePartitions(Table table, Stream<PartitionDefinition> partitions) {
+    List<Placement> placements = new ArrayList<>();
+    List<PartitionDefinition> definitions = partitions.toList();
+    // Each run of partitions with one replication factor is placed as a whole.
+    int start = 0;
+    do {
+      int factor = definitions.isEmpty() ? 0 : definitions.get(start).getReplicationFactor();
+      List<PartitionDefinition> run =
+          definitions.subList(start, definitions.size()).stream()
+              .takeWhile(partition -> partition.getReplicationFactor() == factor)
+              .toList();
+      placements.addAll(
+          placeRun(
+              factor == 0
+                  ? table
+                  : table.withDefinition(table.definition().toBuilder().setReplicationFactor(factor).build()),
+              run));
+      limits.checkStatementSize(placements.stream().mapToLong(Placement::getNodeIdsCount).sum());
+      start += run.size();
+    } while (start < definitions.size());
+    return placements;
+  }
+
+  private List<Placement> placeRun(Table table, List<PartitionDefinition> partitions) {
     TableDefinition definition = table.definition();
+    int defaultBucketCount = BucketCounts.chooseDefault(table, masterContext.getImage());
     int[] bucketCounts =
-        partitions
-            .mapToInt(
-                partition ->
-                    partition.getBucketCount() == 0
-                        ? definition.getDistribution().getBucketCount()
-                        : partition.getBucketCount())
+        partitions.stream()
+            .mapToInt(partition -> partition.getBucketCount() == 0 ? defaultBucketCount : partition.getBucketCount())
             .toArray();
     long replicaCount = 0;
     for (int bucketCount : bucketCounts) {

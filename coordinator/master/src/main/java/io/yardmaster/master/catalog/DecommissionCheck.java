@@ -1,5 +1,8 @@
 package io.yardmaster.master.catalog;
 
+import io.yardmaster.metadata.Partition;
+import java.util.HashMap;
+import java.util.Map;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
@@ -26,16 +29,19 @@ final class DecommissionCheck {
             .map(StorageNode::getAddress)
             .toList();
     int usableCount = remaining.size() - unusableAddresses.size();
+    Map<Long, Integer> factorsByTableId = new HashMap<>();
+    for (Partition partition : image.partitions().values()) {
+      if (partition.definition().getReplicationFactor() > usableCount) {
+        factorsByTableId.put(partition.tableId(), partition.definition().getReplicationFactor());
+      }
+    }
     for (Table table : image.catalog().tables().values()) {
-      if (table.definition().getReplicationFactor() > usableCount) {
+      int factor = factorsByTableId.getOrDefault(table.id(), table.definition().getReplicationFactor());
+      if (factor > usableCount) {
         throw new YardmasterException(
             ErrorCode.INVALID_ARGUMENT,
             "Cannot remove the backends: %d would remain, but table '%s' has replication_num=%d. The backends %s do not count, because they have never answered or have been dead for dead_node_grace_period"
-                .formatted(
-                    usableCount,
-                    table.name(),
-                    table.definition().getReplicationFactor(),
-                    unusableAddresses));
+                .formatted(usableCount, table.name(), factor, unusableAddresses));
       }
     }
   }

@@ -111,7 +111,8 @@ final class PartitionPlacer {
   /** A partition that heat has spread is not reused, so a table that has cooled is narrow again. */
   private boolean isReusable(
       Placement earlier, int bucketCount, int groupSize, int replicationFactor) {
-    return earlier.getNodeIdsCount() == bucketCount * replicationFactor
+    return earlier.getReplicationFactor() == replicationFactor
+        && earlier.getNodeIdsCount() == bucketCount * replicationFactor
         && reusableNodeIds.containsAll(earlier.getNodeIdsList())
         && new LongOpenHashSet(earlier.getNodeIdsList()).size()
             < 2 * replicationFactor * Math.ceilDiv(bucketCount, groupSize);

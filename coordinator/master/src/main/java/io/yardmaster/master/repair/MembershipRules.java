@@ -55,8 +55,11 @@ final class MembershipRules {
       return Optional.empty();
     }
     List<Replica> voters = tablet.getVoters();
-    if (voters.size() < state.partition().layout().getReplicationFactor()) {
-      return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
+    if (voters.size() < state.partition().getTargetReplicationFactor()) {
+      return Optional.of(
+          failsOpenLoad(tablet.withReplica(replica.withState(ReplicaState.VOTING)))
+              ? new RetryLater()
+              : new Promote(replica, /* replacedReplicaId= */ 0));
     }
     Replica replaced = Collections.max(voters, getRemovalOrder());
     int majority = state.partition().layout().getMajority(observation.bucket());
@@ -87,6 +90,14 @@ final class MembershipRules {
             : new Promote(replica, replaced.id()));
   }
 
+  /** Returns whether a streaming load has a majority that it would lack in {@code changed}. */
+  private boolean failsOpenLoad(Tablet changed) {
+    return state
+        .pins()
+        .losesMajority(
+            tablet.getVoters(), changed.getVoters(), state.partition().layout().getReplicationFactor());
+  }
+
   private boolean acceptsWrites(Replica voter) {
     return !state.isBehind(voter) && !hasRowsetBacklog(voter);
   }
@@ -101,11 +112,14 @@ final class MembershipRules {
 
   Optional<RepairStep> findMembershipChange() {
     List<Replica> voters = tablet.getVoters();
-    int replicationFactor = state.partition().layout().getReplicationFactor();
+    int replicationFactor = state.partition().getTargetReplicationFactor();
     if (voters.size() > replicationFactor) {
       Replica surplus = Collections.max(voters, getRemovalOrder());
       if (countRemainingVoters(surplus) > (voters.size() - 1) / 2) {
-        return Optional.of(new Remove(surplus));
+        return Optional.of(
+            !needsReplacement(surplus) && failsOpenLoad(tablet.withoutReplica(surplus.id()))
+                ? new RetryLater()
+                : new Remove(surplus));
       }
     }
     boolean lacksSource =
@@ -159,7 +173,7 @@ final class MembershipRules {
     List<Replica> voters = tablet.getVoters();
     boolean hasSpareCopy =
         voters.size() > 2
-            && voters.size() == state.partition().layout().getReplicationFactor()
+            && voters.size() == state.partition().getTargetReplicationFactor()
             && voters.size() == tablet.replicas().size()
             && voters.stream().noneMatch(state::isBehind)
             && state.unfinishedWrites().stream()

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Finds the tablets whose placement needs repair. A partition without findings is examined again
- * only when its layout, or the state of one of its nodes, changes. Used by one thread at a time.
+ * only when its layout or definition, or the state of one of its nodes, changes. Used by one thread at a time.
  */
 final class MisplacedTabletFinder {
   record Findings(List<TabletKey> misplacedTablets, int underReplicatedCount) {}
@@ -30,13 +30,14 @@ final class MisplacedTabletFinder {
       if (partition == null) {
         continue;
       }
+      int factor = partition.getTargetReplicationFactor();
       for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
         // Such a tablet also becomes misplaced when any other node can take a replica.
-        if (nodeStates.lacksVoter(partition.layout(), bucket)) {
+        if (nodeStates.lacksVoter(partition.layout(), bucket, factor)) {
           underReplicatedCount++;
           suspectPartitionIds.add(partitionId);
         }
-        if (nodeStates.isMisplaced(partition.layout(), bucket)) {
+        if (nodeStates.isMisplaced(partition.layout(), bucket, factor)) {
           misplacedTablets.add(new TabletKey(partitionId, bucket));
           suspectPartitionIds.add(partitionId);
         }
@@ -52,7 +53,7 @@ final class MisplacedTabletFinder {
         previousImage.partitions(),
         index.getImage().partitions(),
         (partitionId, before, after) -> {
-          if (after != null && (before == null || before.layout() != after.layout())) {
+          if (after != null && (before == null || before.layout() != after.layout() || before.definition() != after.definition())) {
             suspectPartitionIds.add(partitionId);
           }
         });

@@ -27,20 +27,20 @@ final class NodeStates {
   }
 
   /** Returns whether a tablet needs another voter, whether or not it can get one. */
-  boolean lacksVoter(TabletLayout layout, int bucket) {
+  boolean lacksVoter(TabletLayout layout, int bucket, int replicationFactor) {
     int voterCount = 0;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       voterCount +=
           layout.isVoting(slot) && !drainingNodeIds.contains(layout.getNodeId(slot)) ? 1 : 0;
     }
-    return voterCount < layout.getReplicationFactor();
+    return voterCount < replicationFactor;
   }
 
   /**
    * Returns whether repair can improve a tablet's replicas. It cannot add one if every destination
    * has one, as on three nodes of which one is dead; each scan would then check every tablet.
    */
-  boolean isMisplaced(TabletLayout layout, int bucket) {
+  boolean isMisplaced(TabletLayout layout, int bucket, int replicationFactor) {
     int retainedReplicaCount = 0;
     int freeDestinationCount = destinationCount;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
@@ -54,7 +54,7 @@ final class NodeStates {
       freeDestinationCount -= isAlive && !isDraining ? 1 : 0;
     }
     return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket)
-            > layout.getReplicationFactor()
-        || (retainedReplicaCount < layout.getReplicationFactor() && freeDestinationCount > 0);
+            > replicationFactor
+        || (retainedReplicaCount < replicationFactor && freeDestinationCount > 0);
   }
 }

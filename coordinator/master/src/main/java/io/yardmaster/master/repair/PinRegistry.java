@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Replica;
@@ -23,6 +24,11 @@ final class PinRegistry {
   private record Pin(LongSet partitionIds, LongSet writtenReplicaIds) {
     boolean isWritten(Replica replica) {
       return writtenReplicaIds.contains(replica.id());
+    }
+
+    boolean hasMajority(List<Replica> voters, int replicationFactor) {
+      return voters.stream().filter(this::isWritten).count()
+          >= TabletLayout.computeMajority(replicationFactor, voters.size());
     }
   }
 
@@ -60,6 +66,13 @@ final class PinRegistry {
     masterContext.schedule(PIN_DURATION, pins::remove);
     CompletableFuture.allOf(pendingChanges.values().toArray(CompletableFuture[]::new))
         .thenRun(callback);
+  }
+
+  /** Returns whether a load has a majority of {@code voters}, but not of {@code newVoters}. */
+  boolean losesMajority(List<Replica> voters, List<Replica> newVoters, int replicationFactor) {
+    return pins.stream()
+        .anyMatch(
+            pin -> pin.hasMajority(voters, replicationFactor) && !pin.hasMajority(newVoters, replicationFactor));
   }
 
   boolean isPinned(long partitionId) {

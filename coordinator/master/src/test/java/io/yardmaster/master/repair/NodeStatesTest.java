@@ -22,15 +22,15 @@ class NodeStatesTest {
   void reportsTabletThatNeedsReplicaOnlyIfNodeCanTakeIt() {
     for (TabletLayout layout :
         List.of(createLayout(VOTING, VOTING, VOTING), createLayout(VOTING, VOTING))) {
-      assertThat(withoutSpareNode.isMisplaced(layout, 0)).isFalse();
-      assertThat(withSpareNode.isMisplaced(layout, 0)).isTrue();
+      assertThat(withoutSpareNode.isMisplaced(layout, 0, 3)).isFalse();
+      assertThat(withSpareNode.isMisplaced(layout, 0, 3)).isTrue();
     }
   }
 
   @Test
   void reportsRemovableReplicaWithoutSpareNode() {
-    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, VOTING, CATCHING_UP), 0)).isTrue();
-    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, QUARANTINED), 0)).isTrue();
+    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, VOTING, CATCHING_UP), 0, 3)).isTrue();
+    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, QUARANTINED), 0, 3)).isTrue();
   }
 
   /** Returns one tablet with replicas on nodes 0, 1 and so on. */

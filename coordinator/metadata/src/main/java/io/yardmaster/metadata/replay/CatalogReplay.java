@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
@@ -91,16 +92,13 @@ record CatalogReplay(MetadataDelta delta) {
         ErrorCode.CONFLICT,
         "Table '%s' was altered concurrently",
         table.name());
-    require(
-        table.definition().getReplicationFactor() == command.getDefinition().getReplicationFactor(),
-        ErrorCode.NOT_SUPPORTED,
-        "Changing replication_num of table '%s' is not supported",
-        table.name());
+    new WideningReplay(delta).checkDefinition(table, command.getDefinition());
     TableDefinition definition =
         delta.toImage().supports(Feature.FORMER_COLUMN_NAMES)
             ? addFormerNames(command.getDefinition(), table.definition())
             : command.getDefinition();
     delta.catalog = delta.catalog.withTable(table.withDefinition(definition));
+    new ReplicationReplay(delta).changeDefault(table, definition.getReplicationFactor());
   }
 
   private static TableDefinition addFormerNames(
@@ -110,10 +108,10 @@ record CatalogReplay(MetadataDelta delta) {
     Map<Integer, ColumnDefinition> previousById = new HashMap<>();
     previous
         .getColumnsList()
-        .forEach(column -> previousById.put(column.getColumn().getColumnId(), column));
+        .forEach(column -> previousById.put(StoredColumns.getOriginalId(column.getColumn()), column));
     TableDefinition.Builder result = definition.toBuilder();
     for (ColumnDefinition.Builder column : result.getColumnsBuilderList()) {
-      ColumnDefinition earlier = previousById.get(column.getColumn().getColumnId());
+      ColumnDefinition earlier = previousById.get(StoredColumns.getOriginalId(column.getColumn()));
       column.clearFormerNames();
       if (earlier != null) {
         Stream.concat(earlier.getFormerNamesList().stream(), Stream.of(earlier.getName()))

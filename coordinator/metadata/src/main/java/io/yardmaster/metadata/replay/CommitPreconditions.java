@@ -51,6 +51,9 @@ record CommitPreconditions(MetadataDelta delta) {
     if (commit.getLabelsList().stream().anyMatch(LoadLabel::hasStreamBatch)) {
       image.requireFeature(Feature.STREAM_JOBS, "A batch of a routine load");
     }
+    if (commit.getUnmarkedColumnsCount() > 0) {
+      image.requireFeature(Feature.WIDENED_COLUMNS, "A precondition on columns");
+    }
     if (hasCompanionFields(commit)) {
       image.requireFeature(Feature.COMPANIONS, "An index");
     }
@@ -100,6 +103,7 @@ record CommitPreconditions(MetadataDelta delta) {
         .or(() -> findChangedName(commit))
         .or(() -> findUncommittedPredecessor(commit))
         .or(() -> new StreamReplay(delta).findRefusal(commit))
+        .or(() -> new WideningReplay(delta).findRefusal(commit))
         .or(() -> findWriteConflict(commit))
         .or(() -> findChangedJob(commit));
   }

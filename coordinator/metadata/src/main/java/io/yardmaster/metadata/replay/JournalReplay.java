@@ -217,6 +217,8 @@ public final class JournalReplay {
       case DROP_VIEW -> catalog.dropView(command.getDropView());
       case ADD_PARTITIONS ->
           partitions.addPartitions(command.getAddPartitions(), record.getPlacementsList());
+      case SET_REPLICATION_FACTOR ->
+          new ReplicationReplay(delta).setFactor(command.getSetReplicationFactor());
       case RENAME_PARTITION -> partitions.renamePartition(command.getRenamePartition());
       case REPLACE_PARTITIONS -> {
         replacements.replacePartitions(command.getReplacePartitions());

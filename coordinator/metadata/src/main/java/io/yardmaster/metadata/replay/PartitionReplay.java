@@ -74,7 +74,11 @@ record PartitionReplay(MetadataDelta delta) {
         new Partition(
             partitionId,
             tableId,
-            definition.toBuilder().setBucketCount(bucketCount).build(),
+            definition.toBuilder()
+                .setBucketCount(bucketCount)
+                .setReplicationFactor(
+                    new ReplicationReplay(delta).resolveFactor(tableId, definition, placement))
+                .build(),
             new TabletLayout(
                 delta.journalIndex,
                 placement.getReplicationFactor(),

@@ -65,7 +65,11 @@ final class ReplicaReplay {
           }
           case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(change, "journal record");
         };
-    delta.putPartition(partition.withLayout(replaceTablet(changedTablet)));
+    delta.putPartition(
+        partition.withLayout(
+            replaceTablet(changedTablet)
+                .approachReplicationFactor(
+                    delta.journalIndex, partition.getTargetReplicationFactor())));
   }
 
   private void markOutdated() {

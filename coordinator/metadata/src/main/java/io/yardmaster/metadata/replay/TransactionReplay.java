@@ -228,6 +228,7 @@ record TransactionReplay(MetadataDelta delta) {
             .setStatus(status)
             .setStaged(commit.getStaged())
             .setRows(commit.getRows())
+            .addAllUnmarkedColumns(commit.getUnmarkedColumnsList())
             .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis());
     if (commit.hasLoggedRows()) {
       transaction.setLoggedRows(commit.getLoggedRows());

@@ -171,7 +171,11 @@ public final class ImageDecoder {
         table.getId(),
         entry.getDefinition(),
         new TabletLayout(
-            entry.getLayoutIndex(), table.getDefinition().getReplicationFactor(), tablets),
+            entry.getLayoutIndex(),
+            entry.getReplicationFactor() == 0
+                ? table.getDefinition().getReplicationFactor()
+                : entry.getReplicationFactor(),
+            tablets),
         entry.getCreated(),
         entry.getCommittedVersion(),
         entry.getVisibleVersion(),

@@ -158,6 +158,9 @@ public final class ImageEncoder {
             .setUpdateTimeMillis(partition.statistics().updateTimeMillis())
             .setLayoutIndex(partition.layout().getJournalIndex())
             .setRecycled(catalog.recycleBin().containsKey(partition.id()));
+    if (partition.definition().getReplicationFactor() != 0) {
+      entry.setReplicationFactor(partition.layout().getReplicationFactor());
+    }
     if (partition.hasTabletCounters()) {
       entry.addAllVisibleTabletVersions(partition.visibleCounters().toList());
       if (!partition.committedCounters().equals(partition.visibleCounters())) {

@@ -60,6 +60,7 @@ final class RemoteFragment {
   private boolean running;
   private boolean awaitingReply;
   private long callStartNanos;
+  private @Nullable StoredPlan storedPlan;
   private int replyCount;
   private boolean probing;
 
@@ -256,7 +257,7 @@ final class RemoteFragment {
     } else if (reply.getStatus() != Status.OK) {
       handleRefusal(reply);
     } else {
-      Page page = FragmentPages.getBody(reply).getPage();
+      Page page = requireNonNull(storedPlan).mergeStatistics(FragmentPages.getBody(reply).getPage());
       running = !page.getLast();
       awaitingReply = false;
       if (running) {
@@ -368,10 +369,11 @@ final class RemoteFragment {
   private ExecuteFragmentRequest.Builder newExecuteRequest(Plan plan, long bufferBytes) {
     long memoryLimitBytes =
         services.memoryLimit().chooseLimit(plan, group.getContext().memoryLimitBytes());
+    storedPlan = StoredPlan.expandScans(plan);
     return ExecuteFragmentRequest.newBuilder()
         .setQueryId(group.getQueryId())
         .setFragmentId(fragmentId)
-        .setPlan(plan)
+        .setPlan(storedPlan.plan())
         .setOutputBufferBytes(bufferBytes)
         .setMemoryLimitBytes(memoryLimitBytes)
         .setTimeoutMillis(getRemainingMillis());

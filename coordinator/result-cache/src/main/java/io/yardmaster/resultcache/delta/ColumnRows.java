@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.metadata.StoredColumns;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
@@ -93,10 +94,14 @@ record ColumnRows(
     return findColumn(columns, column.getColumnId()) >= 0;
   }
 
+  /** Returns false too if these written rows have one of the columns from before its widening. */
   boolean canSelectColumns(List<Column> selectedColumns) {
-    return omittedColumnIds.isEmpty()
-        || selectedColumns.stream()
-            .noneMatch(column -> omittedColumnIds.contains(column.getColumnId()));
+    IntPredicate isWritten = id -> omittedColumnIds.contains(id) || findColumn(columns, id) >= 0;
+    return selectedColumns.stream()
+        .noneMatch(
+            column ->
+                omittedColumnIds.contains(column.getColumnId())
+                    || StoredColumns.hasEarlierGeneration(column, isWritten));
   }
 
   /**

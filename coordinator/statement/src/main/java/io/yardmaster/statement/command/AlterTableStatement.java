@@ -1,5 +1,17 @@
 package io.yardmaster.statement.command;
 
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.statement.definition.TableProperties;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.common.YardmasterException;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.time.Duration;
+import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -36,6 +48,9 @@ import java.util.Optional;
 
 /** ALTER TABLE. Changes of the definition are one command, and the others a {@link ClauseBatch}. */
 public final class AlterTableStatement {
+  private static final Duration MAX_PRECOMMIT_WAIT = Duration.ofSeconds(30);
+  private static final Duration MAX_RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final AlterTableStatementContext statement;
   private final StatementContext context;
   private final Table table;
@@ -68,6 +83,7 @@ public final class AlterTableStatement {
             context.getStartTime().atZone(context.getVariables().getTimeZone()));
     Map<String, String> properties = Clauses.decodeProperties(statement.propertiesClause());
     properties.remove("timeout"); // A change has no deadline.
+    boolean forcesRewrite = Clauses.removeFlag(properties, "rewrite", false);
     Clauses.refuseProperties(properties);
     statement.definitionChange().forEach(editor::applyChange);
     if (statement.indexOptions() != null) {
@@ -77,6 +93,10 @@ public final class AlterTableStatement {
           statement.ifNotExists() != null);
     } else if (statement.index != null) {
       editor.dropIndex(decodeIdentifier(statement.index), statement.ifExists() != null);
+    }
+    editor.finishChanges(forcesRewrite);
+    if (editor.getDefinition().getDistribution().getIsAutomatic() && !table.definition().getDistribution().getIsAutomatic()) {
+      context.getImage().requireFeature(Feature.AUTOMATIC_BUCKETS, "BUCKETS AUTO");
     }
     if (editor.getDefinition().getColumnsList().stream().anyMatch(Tables::hasAddedTime)) {
       // Version 1 of the manifest has only one default for each column.
@@ -88,19 +108,98 @@ public final class AlterTableStatement {
     TableDefinition definition =
         indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
     Optional<RewriteRequest> rewrite = editor.findRewrite(definition);
+    OptionalInt replicationFactor = editor.findPartitionReplicationFactor();
     if (rewrite.isPresent()) {
+      checkValid(
+          replicationFactor.isEmpty() && definition.getReplicationFactor() == table.definition().getReplicationFactor(),
+          "%s needs a rewrite, so replication_num must change in a statement of its own",
+          rewrite.get().cause());
       new RewriteStatements(context).startRewrite(name, table, rewrite.get());
       return;
     }
-    context.executeCommand(
+    if (Iterables.any(definition.getColumnsList(), column -> StoredColumns.isWidened(column.getColumn()))) {
+      context.getImage().requireFeature(Feature.WIDENED_COLUMNS, "Widening a column");
+    }
+    addCommand(
         Command.newBuilder()
-            .addResolvedTables(name.toResolvedTable(table.id()))
             .setAlterTable(
                 Command.AlterTable.newBuilder()
                     .setTableId(table.id())
                     .setExpectedDefinition(table.definition())
-                    .setDefinition(definition)));
+                    .setDefinition(definition)),
+        List.of());
+    replicationFactor.ifPresent(factor -> setReplicationFactor(List.of(), factor));
+    executeAfterPrecommits();
     indexes.startNewBuilds(table, definition);
+  }
+
+  /** Replay refuses a widening while a staged pre-commit may be a partial update of the column. */
+  private void executeAfterPrecommits() {
+    while (true) {
+      Set<Long> txnIds =
+          Maps.filterValues(
+                  context.getImage().unfinishedTransactions(),
+                  transaction -> transaction.getStatus().getTableId() == table.id())
+              .keySet();
+      try {
+        batch.executeCommands();
+        return;
+      } catch (YardmasterException e) {
+        Duration timeout = MAX_PRECOMMIT_WAIT.minus(context.getElapsedTime());
+        if (e.getCode() != ErrorCode.INVALID_TRANSACTION_STATE || !timeout.isPositive()) {
+          throw e;
+        }
+        // The image may have lacked the pre-commit, and then no transaction need end.
+        context.awaitResult(
+            context
+                .getCluster()
+                .metadata()
+                .awaitImage(
+                    image -> !image.unfinishedTransactions().keySet().containsAll(txnIds),
+                    Comparators.min(timeout, MAX_RETRY_INTERVAL))
+                .handle((_, failure) -> failure == null));
+      }
+    }
+  }
+
+  private void modifyPartitions(SqlParser.ModifyPartitionsContext change) {
+    List<String> partitionNames =
+        change.identifier() == null
+            ? Syntax.decodeIdentifiers(change.identifierList())
+            : List.of(decodeIdentifier(change.identifier()));
+    OptionalInt factor =
+        TableProperties.decodePartitionProperties(Clauses.decodePropertyList(change.propertyList()));
+    if (factor.isEmpty()) {
+      var _ = table.selectPartitions(partitionNames); // The other properties have no effect.
+    } else if (table.definition().getPartitioning().getKind() == Partitioning.Kind.NONE) {
+      throw Errors.createError(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table '%s' is not partitioned; use ALTER TABLE ... SET ('replication_num' = ...)",
+          name);
+    } else {
+      setReplicationFactor(partitionNames, factor.getAsInt());
+    }
+  }
+
+  /** Without {@code partitionNames} it applies to all partitions. */
+  private void setReplicationFactor(List<String> partitionNames, int factor) {
+    boolean isUnchanged =
+        factor == table.definition().getReplicationFactor()
+            && Tables.getPartitions(context.getImage(), table, partitionNames).stream()
+                .allMatch(partition -> partition.getTargetReplicationFactor() == factor);
+    if (isUnchanged) {
+      return;
+    }
+    // A master of an earlier release would stop at the command.
+    context.getImage().requireFeature(Feature.REPLICATION_CHANGES, "Changing replication_num");
+    addCommand(
+        Command.newBuilder()
+            .setSetReplicationFactor(
+                Command.SetReplicationFactor.newBuilder()
+                    .setTableId(table.id())
+                    .addAllPartitionNames(partitionNames)
+                    .setReplicationFactor(factor)),
+        partitionNames);
   }
 
   private void addChange(TableChangeContext change) {
@@ -116,7 +215,7 @@ public final class AlterTableStatement {
       case SqlParser.ReplacePartitionsContext replace -> replacePartitions(replace);
       case RenameTableContext rename ->
           renameTable(TableName.checkNewName(decodeIdentifier(rename.identifier())));
-      case SqlParser.ModifyPartitionsContext _ -> throw createUnsupportedError("MODIFY PARTITION");
+      case SqlParser.ModifyPartitionsContext modify -> modifyPartitions(modify);
       case ToggleIndexesContext _ -> {} // Dumps have it. Every load maintains the indexes.
       default -> replaceTable((ReplaceTableContext) change);
     }
@@ -129,6 +228,7 @@ public final class AlterTableStatement {
 
   private void addPartitions(AddPartitionsContext change, List<PartitionDefinition> definitions) {
     List<PartitionDefinition> partitions = definitions;
+    CatalogStatements.checkReplicationFactors(context, definitions);
     if (change.temporary != null) {
       partitions =
           getTemporaryPartitions().definePartitions(definitions, batch.listInstalledPartitionIds());

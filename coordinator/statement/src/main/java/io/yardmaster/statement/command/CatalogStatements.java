@@ -1,5 +1,8 @@
 package io.yardmaster.statement.command;
 
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import java.util.List;
+import io.yardmaster.metadata.Feature;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.createError;
 
@@ -80,8 +83,26 @@ public final class CatalogStatements {
         statement.ifNotExists() != null,
         () ->
             context.executeCommand(
-                Command.newBuilder().setCreateTable(indexes.storeIndexes(command))),
+                Command.newBuilder().setCreateTable(indexes.storeIndexes(applyFeatureLevel(context, command)))),
         ErrorCode.TABLE_EXISTS);
+  }
+
+  /** Returns {@code command} without what an earlier release would misread, or throws (S14). */
+  public static Command.CreateTable applyFeatureLevel(StatementContext context, Command.CreateTable command) {
+    checkReplicationFactors(context, command.getPartitionsList());
+    Command.CreateTable.Builder result = command.toBuilder();
+    if (!context.getImage().supports(Feature.AUTOMATIC_BUCKETS)) {
+      result.getDefinitionBuilder().getDistributionBuilder().clearIsAutomatic();
+    }
+    return result.build();
+  }
+
+  static void checkReplicationFactors(StatementContext context, List<PartitionDefinition> partitions) {
+    if (partitions.stream().anyMatch(partition -> partition.getReplicationFactor() != 0)) {
+      context
+          .getImage()
+          .requireFeature(Feature.REPLICATION_CHANGES, "A partition with another replication_num than its table");
+    }
   }
 
   /** Grants follow names, so moving data to another name could otherwise expose it. */

@@ -1,5 +1,9 @@
 package io.yardmaster.statement.definition;
 
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.ColumnLineage;
+import java.util.OptionalInt;
+import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
@@ -66,6 +70,7 @@ public final class DefinitionEditor {
   private final List<String> rewriteCauses = new ArrayList<>();
   private List<String> rewrittenPartitionNames = List.of();
   private boolean changesBuckets;
+  private OptionalInt partitionReplicationFactor = OptionalInt.empty();
 
   public DefinitionEditor(TableDefinition definition, SqlTextParser parser, ZonedDateTime now) {
     this.table = definition.toBuilder();
@@ -75,6 +80,28 @@ public final class DefinitionEditor {
 
   public TableDefinition getDefinition() {
     return table.build();
+  }
+
+  /**
+   * Call it after the last change. A rewrite of the whole table leaves each widened column with one
+   * stored type, and {@code forcesRewrite} asks for one even if no change needs it.
+   */
+  public void finishChanges(boolean forcesRewrite) {
+    for (int index = 0; index < table.getColumnsCount(); index++) {
+      ColumnDefinition.Builder column = table.getColumnsBuilder(index);
+      if (StoredColumns.isWidened(column.getColumn())
+          && (forcesRewrite || !rewriteCauses.isEmpty())
+          && rewrittenPartitionNames.isEmpty()) {
+        rewriteCauses.add("Converting the stored values of column '%s'".formatted(column.getName()));
+        column.setColumn(StoredColumns.getLastGeneration(column.getColumn()));
+        assignNewId(index);
+      }
+    }
+  }
+
+  /** Returns the replication factor that the changes give all existing partitions, if any. */
+  public OptionalInt findPartitionReplicationFactor() {
+    return partitionReplicationFactor;
   }
 
   /** Returns the rewrite that the changes need, if any, towards {@code target}. */
@@ -108,6 +135,7 @@ public final class DefinitionEditor {
       case ModifyColumnContext modify -> modifyColumn(modify);
       case SqlParser.OrderColumnsContext order ->
           orderColumns(decodeIdentifiers(order.identifierList()));
+      case SqlParser.ModifyDistributionContext modify -> setDefaultBuckets(modify.distributionClause());
       case SqlParser.RedistributeContext redistribute -> redistribute(redistribute);
       case ModifyColumnCommentContext modify ->
           table
@@ -230,11 +258,7 @@ public final class DefinitionEditor {
 
   private void dropColumn(String name) {
     int index = getVisibleColumnIndex(name);
-    ColumnDefinition column = table.getColumns(index);
-    if (index < table.getKeyColumnCount()
-        || Tables.getPartitionColumns(table).contains(column)
-        || Tables.getDistributionColumns(table).contains(column)
-        || Tables.findSequenceColumn(table).equals(Optional.of(column))) {
+    if (hasFixedRole(index)) {
       throw createUnsupportedError(
           "Dropping the key, partition, distribution or sequence column '%s'".formatted(name));
     }
@@ -273,8 +297,14 @@ public final class DefinitionEditor {
     if (modified.getDefaultCurrentTimestamp() && Tables.hasAddedTime(current)) {
       modified.getColumnBuilder().setDefaultValue(current.getColumn().getDefaultValue());
     }
+    ColumnChange change = ColumnChange.classifyChange(current, modified.build());
     table.setColumns(index, modified);
-    if (ColumnChange.classifyChange(current, modified.build()) == ColumnChange.REWRITE) {
+    if (change == ColumnChange.NONE) {
+      table.getColumnsBuilder(index).setColumn(current.getColumn());
+    } else if (change == ColumnChange.WIDENING && canWiden(index, current.getColumn())) {
+      assignNewId(index);
+      addLineage(index, current.getColumn());
+    } else {
       rewriteCauses.add(
           "Changing column %s to %s"
               .formatted(
@@ -288,6 +318,36 @@ public final class DefinitionEditor {
       names.add(newIndex > index ? newIndex - 1 : newIndex, names.remove(index));
       orderColumns(names);
     }
+  }
+
+  /** Nodes sort, route or order rows by the other columns, so those have one stored type. */
+  private boolean canWiden(int index, Column previous) {
+    return !hasFixedRole(index)
+        && table.getColumnsList().stream()
+                    .mapToInt(other -> StoredColumns.listStoredColumns(other.getColumn()).size())
+                    .sum()
+                + StoredColumns.listStoredColumns(previous).size()
+            < MAX_COLUMN_COUNT;
+  }
+
+  private boolean hasFixedRole(int index) {
+    ColumnDefinition column = table.getColumns(index);
+    return index < table.getKeyColumnCount()
+        || Tables.getPartitionColumns(table).contains(column)
+        || Tables.getDistributionColumns(table).contains(column)
+        || Tables.findSequenceColumn(table).equals(Optional.of(column));
+  }
+
+  private void addLineage(int index, Column previous) {
+    ColumnLineage.Builder lineage =
+        StoredColumns.getLineage(previous).toBuilder()
+            .addEarlierColumns(StoredColumns.getLastGeneration(previous));
+    if (!lineage.hasMarkerColumnId() && previous.getAggregation() != Aggregation.SUM) {
+      lineage.setMarkerColumnId(table.getNextColumnId());
+      table.setNextColumnId(table.getNextColumnId() + 1);
+    }
+    ColumnDefinition.Builder column = table.getColumnsBuilder(index);
+    column.setColumn(StoredColumns.withLineage(column.getColumn(), lineage.build()));
   }
 
   /** A column_id never changes its definition (R5). */
@@ -332,8 +392,18 @@ public final class DefinitionEditor {
     }
   }
 
+  private void setDefaultBuckets(SqlParser.DistributionClauseContext syntax) {
+    Distribution distribution = TableDecoder.decodeDistribution(syntax, table);
+    checkValid(
+        table.getPartitioning().getKind() != Partitioning.Kind.NONE
+            && distribution.getColumnIdsList().equals(table.getDistribution().getColumnIdsList()),
+        "MODIFY DISTRIBUTION sets only the bucket count of the future partitions of a partitioned table. To change existing ones, use ALTER TABLE ... DISTRIBUTED BY");
+    table.setDistribution(distribution).removeProperties(TableProperties.DYNAMIC_BUCKETS);
+  }
+
   private void redistribute(SqlParser.RedistributeContext syntax) {
     Distribution distribution = TableDecoder.decodeDistribution(syntax.distributionClause(), table);
+    checkValid(!distribution.getIsAutomatic(), "BUCKETS AUTO applies only to new partitions; use MODIFY DISTRIBUTION");
     rewrittenPartitionNames = Clauses.decodePartitionNames(syntax.partitionSelection());
     checkValid(
         rewrittenPartitionNames.isEmpty()
@@ -348,9 +418,13 @@ public final class DefinitionEditor {
   }
 
   private void setProperties(Map<String, String> properties) {
-    if (TableProperties.removeReplicationFactor(properties, table.getReplicationFactor())
-        != table.getReplicationFactor()) {
-      throw createUnsupportedError("Changing replication_num");
+    boolean isPartitioned = table.getPartitioning().getKind() != Partitioning.Kind.NONE;
+    OptionalInt factor = TableProperties.removeReplicationFactor(properties, "");
+    OptionalInt defaultFactor = TableProperties.removeDefaultReplicationFactor(properties);
+    if (factor.isPresent() || defaultFactor.isPresent()) {
+      table.setReplicationFactor(defaultFactor.orElseGet(factor::getAsInt));
+      TableProperties.DYNAMIC_REPLICATION_NAMES.forEach(table::removeProperties);
+      partitionReplicationFactor = isPartitioned ? factor : OptionalInt.of(table.getReplicationFactor());
     }
     TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);

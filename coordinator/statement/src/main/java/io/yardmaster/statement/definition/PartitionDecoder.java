@@ -62,8 +62,7 @@ public final class PartitionDecoder {
 
   /** Decodes {@code ALTER TABLE ... ADD PARTITION[S]}. */
   public List<PartitionDefinition> decodeAddition(AddPartitionsContext syntax) {
-    TableProperties.checkPartitionProperties(
-        Clauses.decodeProperties(syntax.propertiesClause()), table);
+    int replicationFactor = decodeReplicationFactor(Clauses.decodeProperties(syntax.propertiesClause()));
     Distribution distribution =
         syntax.distributionClause() == null
             ? table.getDistribution()
@@ -71,13 +70,20 @@ public final class PartitionDecoder {
     checkValid(
         distribution.getColumnIdsList().equals(table.getDistribution().getColumnIdsList()),
         "A partition must have the distribution columns of its table");
+    PartitionDefinition defaults =
+        PartitionDefinition.newBuilder()
+            .setBucketCount(distribution.getIsAutomatic() ? 0 : distribution.getBucketCount())
+            .setReplicationFactor(replicationFactor)
+            .build();
     return decodeElement(syntax.partitionDefinition(), syntax.partitionSeries()).stream()
-        .map(
-            partition ->
-                partition.getBucketCount() > 0
-                    ? partition
-                    : partition.toBuilder().setBucketCount(distribution.getBucketCount()).build())
+        .map(partition -> defaults.toBuilder().mergeFrom(partition).build())
         .toList();
+  }
+
+  /** Returns 0 for the table's own factor, which needs no feature level. */
+  private int decodeReplicationFactor(Map<String, String> properties) {
+    int factor = TableProperties.decodePartitionProperties(properties).orElse(0);
+    return factor == table.getReplicationFactor() ? 0 : factor;
   }
 
   List<PartitionDefinition> decodeElements(List<PartitionElementContext> elements) {
@@ -122,8 +128,7 @@ public final class PartitionDecoder {
     if (bucketCount != null) {
       partition.setBucketCount(TableDecoder.parseBucketCount(bucketCount));
     }
-    TableProperties.checkPartitionProperties(properties, table);
-    return partition.build();
+    return partition.setReplicationFactor(decodeReplicationFactor(properties)).build();
   }
 
   /** Doris prints a missing lower bound as the types' minimums, and routes NULL to that range. */

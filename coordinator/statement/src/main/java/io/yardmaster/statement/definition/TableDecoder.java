@@ -1,5 +1,6 @@
 package io.yardmaster.statement.definition;
 
+import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
@@ -135,9 +136,13 @@ public final class TableDecoder {
 
   /** Returns the command of {@code CREATE TABLE name LIKE template}. */
   public static Command.CreateTable copyTable(TableName name, Table template) {
+    TableDefinition.Builder definition = template.definition().toBuilder();
+    definition
+        .getColumnsBuilderList()
+        .forEach(column -> column.setColumn(StoredColumns.getLastGeneration(column.getColumn())));
     return createCommand(
         name,
-        template.definition(),
+        definition.build(),
         template.partitions().getEntries().stream().map(PartitionIndex.Entry::definition).toList());
   }
 
@@ -158,6 +163,7 @@ public final class TableDecoder {
     return Distribution.newBuilder()
         .addAllColumnIds(resolveRoutingColumns("Distribution", names, table))
         .setBucketCount(bucketCount)
+        .setIsAutomatic(clause != null && clause.auto != null)
         .build();
   }
 
@@ -327,10 +333,8 @@ public final class TableDecoder {
 
   private static void applyProperties(
       Map<String, String> properties, TableDefinition.Builder table, DefinitionOrigin origin) {
-    table.setReplicationFactor(
-        TableProperties.removeReplicationFactor(
-            properties,
-            TableProperties.getDynamicReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR)));
+    int defaultFactor = TableProperties.getDynamicReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR);
+    table.setReplicationFactor(TableProperties.removeReplicationFactor(properties, "").orElse(defaultFactor));
     String sequenceName = properties.remove(TableProperties.SEQUENCE_COLUMN);
     String sequenceType = properties.remove(TableProperties.SEQUENCE_TYPE);
     if (sequenceType != null) {

@@ -91,7 +91,7 @@ public final class TablePrinter {
         "DISTRIBUTED BY "
             + (hashColumns.isEmpty() ? "RANDOM" : "HASH" + formatNames(hashColumns))
             + " BUCKETS "
-            + definition.getDistribution().getBucketCount());
+            + (definition.getDistribution().getIsAutomatic() ? "AUTO" : String.valueOf(definition.getDistribution().getBucketCount())));
     return lines
         .add(
             TableProperties.getPrintedProperties(definition).entrySet().stream()
@@ -170,6 +170,10 @@ public final class TablePrinter {
     int bucketCount = partition.getBucketCount();
     if (bucketCount > 0 && bucketCount != table.getDistribution().getBucketCount()) {
       properties.add(formatProperty(PartitionDecoder.BUCKETS, String.valueOf(bucketCount)));
+    }
+    int replicationFactor = partition.getReplicationFactor();
+    if (replicationFactor > 0 && replicationFactor != table.getReplicationFactor()) {
+      properties.add(formatProperty(TableProperties.REPLICATION_NUM, String.valueOf(replicationFactor)));
     }
     if (PartitionDecoder.isMinimum(partition.getLowerBound(), Tables.getPartitionColumns(table))) {
       properties.add(formatProperty(PartitionDecoder.INCLUDES_NULL, "false"));

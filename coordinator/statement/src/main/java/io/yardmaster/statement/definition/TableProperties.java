@@ -1,5 +1,6 @@
 package io.yardmaster.statement.definition;
 
+import java.util.OptionalInt;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNullElse;
@@ -20,14 +21,17 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The PROPERTIES clause of a table. */
-final class TableProperties {
+public final class TableProperties {
   static final String REPLICATION_ALLOCATION = "replication_allocation";
   static final String WITHOUT_KEYS = "enable_duplicate_without_keys_by_default";
   static final String SEQUENCE_COLUMN = "function_column.sequence_col";
   static final String SEQUENCE_TYPE = "function_column.sequence_type";
 
-  private static final String REPLICATION_NUM = "replication_num";
+  static final String REPLICATION_NUM = "replication_num";
   private static final String DYNAMIC_PARTITION_PREFIX = "dynamic_partition.";
+  static final String DYNAMIC_BUCKETS = DYNAMIC_PARTITION_PREFIX + "buckets";
+  static final ImmutableSet<String> DYNAMIC_REPLICATION_NAMES =
+      ImmutableSet.of(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM, DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
   private static final Pattern ALLOCATION =
       Pattern.compile("tag\\.location\\.default\\s*:\\s*(\\d+)");
 
@@ -67,12 +71,25 @@ final class TableProperties {
 
   private TableProperties() {}
 
-  /** Removes both spellings of the replication factor from {@code properties}. */
-  static int removeReplicationFactor(Map<String, String> properties, int defaultFactor) {
-    return parseReplicationFactor(
-        properties.remove(REPLICATION_NUM),
-        properties.remove(REPLICATION_ALLOCATION),
-        defaultFactor);
+  /** Removes both spellings of the replication factor with {@code prefix} from {@code properties}. */
+  static OptionalInt removeReplicationFactor(Map<String, String> properties, String prefix) {
+    String number = properties.remove(prefix + REPLICATION_NUM);
+    String allocation = properties.remove(prefix + REPLICATION_ALLOCATION);
+    return number == null && allocation == null
+        ? OptionalInt.empty()
+        : OptionalInt.of(parseReplicationFactor(number, allocation, 0));
+  }
+
+  /** Removes the properties of ALTER TABLE that set the replication factor of future partitions. */
+  static OptionalInt removeDefaultReplicationFactor(Map<String, String> properties) {
+    OptionalInt factor = removeReplicationFactor(properties, "default.");
+    OptionalInt dynamicFactor = removeReplicationFactor(properties, DYNAMIC_PARTITION_PREFIX);
+    checkValid(
+        factor.isEmpty() || dynamicFactor.isEmpty() || factor.equals(dynamicFactor),
+        "default.%1$s contradicts %2$s%1$s",
+        REPLICATION_NUM,
+        DYNAMIC_PARTITION_PREFIX);
+    return factor.isPresent() ? factor : dynamicFactor;
   }
 
   /** Returns the replication factor that {@code properties} request for dynamic partitions. */
@@ -120,13 +137,11 @@ final class TableProperties {
                 !isIgnored(property) && !property.getKey().startsWith(DYNAMIC_PARTITION_PREFIX)));
   }
 
-  static void checkPartitionProperties(Map<String, String> properties, TableDefinition table) {
-    if (removeReplicationFactor(properties, table.getReplicationFactor())
-        != table.getReplicationFactor()) {
-      throw createUnsupportedError(
-          "A partition with another %s than its table".formatted(REPLICATION_NUM));
-    }
+  /** Returns the replication factor in the properties of a partition, which can have no other effect. */
+  public static OptionalInt decodePartitionProperties(Map<String, String> properties) {
+    OptionalInt factor = removeReplicationFactor(properties, "");
     Clauses.refuseProperties(Maps.filterEntries(properties, property -> !isIgnored(property)));
+    return factor;
   }
 
   /** Returns the properties that recreate {@code table}. */
@@ -155,8 +170,7 @@ final class TableProperties {
 
   /** These repeat the table's factor. Release 0.1.0 also stored other values, and ignored them. */
   static void removeDynamicReplicationFactor(Map<String, String> properties) {
-    properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM);
-    properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
+    DYNAMIC_REPLICATION_NAMES.forEach(properties::remove);
   }
 
   private static boolean isIgnored(Map.Entry<String, String> property) {

@@ -191,7 +191,7 @@ public final class ClusterListings {
             "DistributionKey",
             _ -> hashColumns.isEmpty() ? "RANDOM" : String.join(", ", hashColumns))
         .addInteger("Buckets", partition -> partition.layout().getBucketCount())
-        .addInteger("ReplicationNum", partition -> partition.layout().getReplicationFactor())
+        .addInteger("ReplicationNum", Partition::getTargetReplicationFactor)
         .addInteger("LoadedRowCount", partition -> partition.statistics().loadedRowCount())
         .addInteger("BackendCount", partition -> partition.layout().listNodeIds().size())
         .addText(

@@ -84,7 +84,7 @@ final class ConsistencyCheck {
     for (Tablet tablet : layout.getTablets()) {
       resultsByTabletId.put(
           tablet.id(),
-          new TabletResult(tablet.id(), layout.getReplicationFactor(), new ArrayList<>()));
+          new TabletResult(tablet.id(), partition.getTargetReplicationFactor(), new ArrayList<>()));
     }
     ReplicaDigests digests =
         new ReplicaDigests(

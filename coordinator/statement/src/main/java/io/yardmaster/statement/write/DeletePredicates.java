@@ -1,5 +1,9 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.statement.support.Errors;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
@@ -51,6 +55,18 @@ final class DeletePredicates {
     return conditions.size() == conjuncts.size()
         ? Optional.of(DeletePredicate.newBuilder().addAllConditions(conditions).build())
         : Optional.empty();
+  }
+
+  /** A transaction has one predicate on a tablet, which cannot test two stored columns (W5). */
+  static void checkColumns(DeletePredicate predicate, Table table) {
+    for (DeleteCondition condition : predicate.getConditionsList()) {
+      if (StoredColumns.isWidened(condition.getColumn())) {
+        throw Errors.createError(
+            ErrorCode.NOT_SUPPORTED,
+            "DELETE on a table with DUPLICATE KEY cannot test column '%s', whose rows have several types since it was widened. Test other columns, or first repeat its MODIFY COLUMN with PROPERTIES ('rewrite' = 'true')",
+            table.getColumn(condition.getColumn().getColumnId()).getName());
+      }
+    }
   }
 
   private static Optional<DeleteCondition> convertCondition(

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.statement.command.CatalogStatements;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -174,7 +175,7 @@ public final class InsertStatements {
     long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
     long tableId =
         createLoadedTable(
-            name, indexes.storeIndexes(command).toBuilder().setLoaderTxnId(loaderTxnId).build());
+            name, indexes.storeIndexes(CatalogStatements.applyFeatureLevel(context, command)).toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
       // The load begins at the statement's snapshot, which the query reads and which lacks the
       // table.

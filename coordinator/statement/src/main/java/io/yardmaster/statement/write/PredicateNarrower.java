@@ -265,7 +265,7 @@ final class PredicateNarrower {
     List<Integer> outputIds = new ArrayList<>(routingIds);
     outputIds.addAll(table.definition().getDistribution().getColumnIdsList());
     outputIds.add(predicate.getConditions(Math.max(0, listIndex)).getColumn().getColumnId());
-    List<Column> allColumns = table.toStorageSchema().getColumnsList();
+    List<Column> allColumns = table.getColumns();
     List<Integer> indexes =
         Stream.concat(
                 outputIds.stream(),

@@ -176,13 +176,14 @@ public final class UpdateStatements {
                     definition.getKeyModel() == KeyModel.DUPLICATE
                         ? definition.getColumnsList()
                         : Tables.getKeyColumns(definition)));
+    predicate.ifPresent(converted -> DeletePredicates.checkColumns(converted, table));
     // A predicate also removes a row's sequence value (W5), so an outdated load would restore it.
     if (predicate.isPresent() && Tables.findSequenceColumn(definition).isEmpty()) {
       PartitionSelector selector = new PartitionSelector(context.getImage(), table);
       List<Partition> partitions =
           selector
               .selectPartitions(
-                  partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
+                  partitionNames, table.getColumns(), compiled.orElseThrow())
               .toList();
       attemptPartitionIds = Lists.transform(partitions, Partition::id);
       // The master can compare only the keys of delete markers with those of a pre-commit.

@@ -1,5 +1,7 @@
 package io.yardmaster.statement.definition;
 
+import io.yardmaster.metadata.StoredColumns;
+import io.yardmaster.protocol.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.statement.support.Tables;
@@ -26,7 +28,14 @@ class DefinitionEditorTest {
           MODIFY COLUMN s VARCHAR(7)           | true  | a b s n t
           MODIFY COLUMN s VARCHAR(9) NOT NULL  | true  | a b s n t
           MODIFY COLUMN s JSON                 | true  | a b s n t
-          MODIFY COLUMN t DATETIME(3)          | true  | a b s n t
+          MODIFY COLUMN n BIGINT               | false | a b s n t
+          MODIFY COLUMN n DECIMAL(12, 2)       | false | a b s n t
+          MODIFY COLUMN n DOUBLE               | false | a b s n t
+          MODIFY COLUMN n VARCHAR(11)          | false | a b s n t
+          MODIFY COLUMN n VARCHAR(10)          | true  | a b s n t
+          MODIFY COLUMN n DECIMAL(11, 2)       | true  | a b s n t
+          MODIFY COLUMN n FLOAT                | true  | a b s n t
+          MODIFY COLUMN n BIGINT NOT NULL      | true  | a b s n t
           MODIFY COLUMN n SMALLINT             | true  | a b s n t
           MODIFY COLUMN b BIGINT               | true  | a b s n t
           MODIFY COLUMN b INT FIRST            | true  | b a s n t
@@ -40,6 +49,17 @@ class DefinitionEditorTest {
     assertThat(editor.findRewrite(editor.getDefinition()).isPresent()).isEqualTo(needsRewrite);
     assertThat(Tables.getNames(editor.getDefinition().getColumnsList()))
         .containsExactly(names.split(" "));
+  }
+
+  @Test
+  void rewriteAlsoConvertsAColumnThatTheStatementWidens() {
+    DefinitionEditor editor =
+        TableDefinitionTest.editTable(TABLE, "MODIFY COLUMN n BIGINT, ORDER BY (n)");
+
+    RewriteRequest request = editor.findRewrite(editor.getDefinition()).orElseThrow();
+    Column column = request.target().getColumns(0).getColumn();
+    assertThat(StoredColumns.isWidened(column)).isFalse();
+    assertThat(request.sourceColumnIds()).isEqualTo(Map.of(column.getColumnId(), 3));
   }
 
   @Test

@@ -115,7 +115,9 @@ class TableDefinitionTest {
         "ORDER BY (b, a, c)",
         "ORDER BY (a, c)",
         "RENAME COLUMN b C",
-        "SET ('replication_num' = '1')"
+        "MODIFY COLUMN b VARCHAR(8) DEFAULT 'x'",
+        "MODIFY DISTRIBUTION DISTRIBUTED BY HASH(a) BUCKETS 2",
+        "SET ('replication_num' = '0')"
       })
   void refusesAChangeThatStoredRowsCannotFollow(String change) {
     assertThatThrownBy(
@@ -166,6 +168,7 @@ class TableDefinitionTest {
         .alterTableStatement()
         .definitionChange()
         .forEach(editor::applyChange);
+    editor.finishChanges(/* forcesRewrite= */ false);
     return editor;
   }
 

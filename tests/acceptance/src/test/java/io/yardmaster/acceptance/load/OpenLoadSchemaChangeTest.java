@@ -116,6 +116,8 @@ class OpenLoadSchemaChangeTest {
     "v DATETIME, MODIFY COLUMN v DATETIME(3), 2026-01-01 10:00:00.100, 0",
     "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 0",
     "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 1",
+    "v INT, MODIFY COLUMN v BIGINT, 5000000000, 1",
+    "v FLOAT, MODIFY COLUMN v DOUBLE, 0.1, 0",
     "v JSON, MODIFY COLUMN v STRING, Limerick, 0",
     "v INT, DROP COLUMN v, Limerick, 1"
   })
