@@ -1,5 +1,6 @@
 package io.yardmaster.statement.command;
 
+import io.yardmaster.statement.security.Privilege;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 
 import io.yardmaster.metadata.Table;
@@ -17,6 +18,7 @@ public record RewriteStatements(StatementContext context) {
   }
 
   public void cancelRewrite(CancelAlterStatementContext statement) {
+    var _ = context.getTable(Privilege.ALTER_PRIV, context.resolveTableName(statement.qualifiedName()));
     throw createUnsupportedError("CANCEL ALTER TABLE");
   }
 }

@@ -83,6 +83,7 @@ class PrivilegeTest {
       SHOW INDEX FROM secret
       BUILD INDEX i ON open
       CANCEL BUILD INDEX ON open
+      CANCEL ALTER TABLE COLUMN FROM open
       SHOW BUILD INDEX FROM other
       SHOW CREATE TABLE secret
       SHOW CREATE DATABASE other
