@@ -44,9 +44,14 @@ public final class StoredColumns {
     }
     try {
       return ColumnLineage.parseFrom(
-          column.getUnknownFields().getField(LINEAGE_FIELD_NUMBER).getLengthDelimitedList().getFirst());
+          column
+              .getUnknownFields()
+              .getField(LINEAGE_FIELD_NUMBER)
+              .getLengthDelimitedList()
+              .getFirst());
     } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Cannot parse the lineage of columnId=" + column.getColumnId(), e);
+      throw new UncheckedIOException(
+          "Cannot parse the lineage of columnId=" + column.getColumnId(), e);
     }
   }
 

@@ -35,7 +35,6 @@ final class UnsupportedClauses {
           "CANCEL ALTER", Pattern.compile("CANCEL TABLE "),
           "DESCRIBE ... ALL", Pattern.compile("DESC(RIBE)? \\S+ ALL\\b"),
           "EXPLAIN of a write", Pattern.compile("EXPLAIN (\\S+ )?(INSERT|UPDATE|DELETE) "),
-          "Reordering columns", Pattern.compile("ALTER \\S+ (ORDER BY|AFTER|FIRST)\\b"),
           "LIMIT or ORDER BY in a write",
               Pattern.compile("(UPDATE|DELETE) \\S+ (LIMIT [0-9?]|ORDER BY)"),
           "SELECT * REPLACE", Pattern.compile("\\S+ \\* REPLACE "),

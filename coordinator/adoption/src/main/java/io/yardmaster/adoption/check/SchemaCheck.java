@@ -1,11 +1,11 @@
 package io.yardmaster.adoption.check;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -93,7 +93,8 @@ record SchemaCheck(Table table, List<ObservedPartition> partitions, List<Finding
         continue;
       }
       if (isEquivalent(stored, column)) {
-        column.setColumn(StoredColumns.withLineage(stored, StoredColumns.getLineage(column.getColumn())));
+        column.setColumn(
+            StoredColumns.withLineage(stored, StoredColumns.getLineage(column.getColumn())));
       } else {
         addMismatch(
             replica,

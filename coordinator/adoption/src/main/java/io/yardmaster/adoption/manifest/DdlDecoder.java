@@ -1,22 +1,21 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.yardmaster.metadata.proto.ColumnLineage;
-import java.util.Base64;
-import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
 import io.yardmaster.cluster.IndexEntries;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.DynamicPartitioning;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.ColumnLineage;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.Partitioning;
@@ -35,6 +34,7 @@ import io.yardmaster.statement.support.Tables;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.ZoneOffset;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -203,7 +203,9 @@ final class DdlDecoder {
       column.setColumn(StoredColumns.withLineage(column.getColumn(), lineage));
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new YardmasterException(
-          ErrorCode.INVALID_ARGUMENT, "column_lineages has an invalid value for column '%s'".formatted(name), e);
+          ErrorCode.INVALID_ARGUMENT,
+          "column_lineages has an invalid value for column '%s'".formatted(name),
+          e);
     }
   }
 

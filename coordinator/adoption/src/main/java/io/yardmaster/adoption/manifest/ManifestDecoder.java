@@ -251,13 +251,17 @@ final class ManifestDecoder {
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
     checkFormat(line.temporary(), "A temporary partition", ManifestLine.LEVEL_3_FORMAT_VERSION);
     checkFormat(
-        line.targetReplicationNum() != 0, "target_replication_num", ManifestLine.LATEST_FORMAT_VERSION);
+        line.targetReplicationNum() != 0,
+        "target_replication_num",
+        ManifestLine.LATEST_FORMAT_VERSION);
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
     TabletLayout layout =
         new TabletLayout(
             0,
-            line.replicationNum() == 0 ? table.definition().getReplicationFactor() : line.replicationNum(),
+            line.replicationNum() == 0
+                ? table.definition().getReplicationFactor()
+                : line.replicationNum(),
             line.tablets().stream().map(this::decodeTablet).toList());
     long version = checkId("visible_version", line.visibleVersion());
     VersionCounters counters = decodeCounters(line);

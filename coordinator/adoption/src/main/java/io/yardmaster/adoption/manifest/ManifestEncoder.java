@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
@@ -23,6 +22,7 @@ import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TransactionTables;
@@ -171,7 +171,9 @@ record ManifestEncoder(MetadataImage image) {
             : getDropTimeMillis(partition.id()),
         isTemporary,
         isTemporary ? new TreeMap<>(staging.getBaseVersionsMap()) : Map.of(),
-        partition.definition().getReplicationFactor() == 0 ? 0 : partition.layout().getReplicationFactor(),
+        partition.definition().getReplicationFactor() == 0
+            ? 0
+            : partition.layout().getReplicationFactor(),
         partition.definition().getReplicationFactor(),
         IntStream.range(0, partition.layout().getBucketCount())
             .mapToObj(bucket -> encodeTablet(partition, bucket))

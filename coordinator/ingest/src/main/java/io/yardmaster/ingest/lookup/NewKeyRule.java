@@ -72,7 +72,9 @@ public final class NewKeyRule implements MergeRule {
         table.definition().getColumnsList().stream()
             .filter(
                 column ->
-                    !written.contains(column.getColumn()) && !schema.hasEarlierGeneration(column.getColumn()) && Columns.lacksStoredDefault(column))
+                    !written.contains(column.getColumn())
+                        && !schema.hasEarlierGeneration(column.getColumn())
+                        && Columns.lacksStoredDefault(column))
             .toList();
     if (omitted.isEmpty()) {
       return Optional.empty();

@@ -1,9 +1,5 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.metadata.Partition;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.IntFunction;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -12,13 +8,17 @@ import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteEffects;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.LoggedRows;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * The rows that an open two-phase load has moved into shared redo logs. They are written while its
@@ -118,14 +118,14 @@ public final class LoggedLoad implements AutoCloseable {
       return true;
     }
     Partition placement = SharedLog.choosePlacement(context.getImage(), rows.partitions().keySet());
-    SharedLogWriter writer = writersByReplicationFactor.apply(placement.layout().getReplicationFactor());
+    SharedLogWriter writer =
+        writersByReplicationFactor.apply(placement.layout().getReplicationFactor());
     usedWriters.add(writer);
     ByteString bytes = RowStreamCodec.encodePart(rows);
     boolean isCached = cache.tryAppendPart(streamId, byteCount, bytes);
     CompletableFuture<LoggedRows.Extent> extent = new CompletableFuture<>();
     writer.appendPart(
-        new LogPart(streamId, byteCount, bytes, placement.id(), released, extent),
-        deadlineNanos);
+        new LogPart(streamId, byteCount, bytes, placement.id(), released, extent), deadlineNanos);
     partExtents.add(extent);
     partsWritten = CompletableFuture.allOf(partsWritten, extent);
     byteCount += bytes.size();

@@ -119,7 +119,8 @@ public final class PrecommitStore implements LoadCommitter {
   }
 
   private SharedLogWriter getWriter(int replicationFactor) {
-    return writersByReplicationFactor.computeIfAbsent(replicationFactor, _ -> new SharedLogWriter(context));
+    return writersByReplicationFactor.computeIfAbsent(
+        replicationFactor, _ -> new SharedLogWriter(context));
   }
 
   /** Pre-commits a load that has all its rows in memory. */

@@ -1,9 +1,5 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.ingest.transaction.PartitionGuard;
-import io.yardmaster.metadata.MetadataImage;
-import java.util.Collection;
-import java.util.Map;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -11,10 +7,12 @@ import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
+import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PrecommitRedoLogPlacement;
 import io.yardmaster.ingest.transaction.PrecommitRedoLogWriter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
@@ -24,8 +22,10 @@ import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.TransactionState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +171,8 @@ final class SharedLog {
       if (log != null && partition != null && getFactor(partition) > getFactor(log)) {
         throw new YardmasterException(
             ErrorCode.REPLICA_UNAVAILABLE,
-            "its replication_num=%d is below that of partitionId=%d".formatted(getFactor(log), partition.id()));
+            "its replication_num=%d is below that of partitionId=%d"
+                .formatted(getFactor(log), partition.id()));
       }
     }
   }

@@ -1,16 +1,15 @@
 package io.yardmaster.ingest.precommit;
 
-import io.yardmaster.metadata.proto.PartitionWrite;
 import com.google.common.collect.Sets;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.CoordinatorSettings;
-import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.LoggedRows;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.HashMap;
@@ -115,7 +114,10 @@ final class SurvivorRelocator {
     LoggedRows rows = precommit.getLoggedRows();
     Partition partition =
         SharedLog.choosePlacement(
-            image, precommit.getStatus().getPartitionsList().stream().map(PartitionWrite::getPartitionId).toList());
+            image,
+            precommit.getStatus().getPartitionsList().stream()
+                .map(PartitionWrite::getPartitionId)
+                .toList());
     SharedLogWriter writer =
         writersByReplicationFactor.computeIfAbsent(
             partition.layout().getReplicationFactor(), _ -> new SharedLogWriter(context));

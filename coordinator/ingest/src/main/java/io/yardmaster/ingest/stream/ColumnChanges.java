@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -10,6 +9,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.row.ColumnValues;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
@@ -140,8 +140,7 @@ final class ColumnChanges {
     for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
       ColumnDefinition current = columnsById.get(getId(mapped));
       boolean acceptsMoreValues =
-          current == null
- || current.getMaxLength() != mapped.getMaxLength();
+          current == null || current.getMaxLength() != mapped.getMaxLength();
       if ((acceptsMoreValues && rejectsRow)
           || (current != null && !storesSameValues(mapped, current))) {
         throw new YardmasterException(

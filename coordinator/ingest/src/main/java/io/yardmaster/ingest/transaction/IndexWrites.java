@@ -58,7 +58,8 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
     long remainingBytes = computeByteLimit(rows.byteCount());
     for (Companion index : table.companions()) {
       if (remainingBytes > 0
-          && !schema.hasEarlierGeneration(table.getColumn(index.getIndexedColumnId()).getColumn())) {
+          && !schema.hasEarlierGeneration(
+              table.getColumn(index.getIndexedColumnId()).getColumn())) {
         Map<Long, SegmentWrite> added = encodeSegment(table, index, schema, rows, image);
         remainingBytes -= added.values().stream().mapToLong(SegmentWrite::countBytes).sum();
         segments.putAll(added);

@@ -99,6 +99,7 @@ public final class JointCommit implements CommitSink {
     for (Commit part : parts) {
       commit
           .addAllPartitions(part.getPartitionsList())
+          .addAllUnmarkedColumns(part.getUnmarkedColumnsList())
           .addAllReadVersions(part.getReadVersionsList())
           .addAllMaintainedCompanionIds(part.getMaintainedCompanionIdsList())
           .setStoredSumBound(Math.max(commit.getStoredSumBound(), part.getStoredSumBound()));

@@ -1,7 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.Lists;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.Column;

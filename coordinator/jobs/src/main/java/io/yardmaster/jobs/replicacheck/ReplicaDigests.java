@@ -14,7 +14,6 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;

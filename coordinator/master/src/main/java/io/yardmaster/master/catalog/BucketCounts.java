@@ -34,7 +34,8 @@ final class BucketCounts {
    * @param sizes in bytes, last partition first
    */
   static int estimateCount(LongStream sizes, int initialCount) {
-    LongSummaryStatistics sample = sizes.filter(size -> size > 0).limit(SAMPLE_COUNT).summaryStatistics();
+    LongSummaryStatistics sample =
+        sizes.filter(size -> size > 0).limit(SAMPLE_COUNT).summaryStatistics();
     return Math.clamp(
         Math.ceilDiv(sample.getMax(), TARGET_TABLET_BYTES),
         sample.getCount() < SAMPLE_COUNT ? initialCount : 1,

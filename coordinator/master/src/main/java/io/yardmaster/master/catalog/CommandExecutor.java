@@ -344,7 +344,8 @@ public final class CommandExecutor {
           placeRun(
               factor == 0
                   ? table
-                  : table.withDefinition(table.definition().toBuilder().setReplicationFactor(factor).build()),
+                  : table.withDefinition(
+                      table.definition().toBuilder().setReplicationFactor(factor).build()),
               run));
       limits.checkStatementSize(placements.stream().mapToLong(Placement::getNodeIdsCount).sum());
       start += run.size();
@@ -357,7 +358,11 @@ public final class CommandExecutor {
     int defaultBucketCount = BucketCounts.chooseDefault(table, masterContext.getImage());
     int[] bucketCounts =
         partitions.stream()
-            .mapToInt(partition -> partition.getBucketCount() == 0 ? defaultBucketCount : partition.getBucketCount())
+            .mapToInt(
+                partition ->
+                    partition.getBucketCount() == 0
+                        ? defaultBucketCount
+                        : partition.getBucketCount())
             .toArray();
     long replicaCount = 0;
     for (int bucketCount : bucketCounts) {

@@ -1,16 +1,16 @@
 package io.yardmaster.master.catalog;
 
-import io.yardmaster.metadata.Partition;
-import java.util.HashMap;
-import java.util.Map;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.StorageNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Refuses a decommission that could never end. Replay counts the nodes without their state. */
 final class DecommissionCheck {
@@ -36,7 +36,8 @@ final class DecommissionCheck {
       }
     }
     for (Table table : image.catalog().tables().values()) {
-      int factor = factorsByTableId.getOrDefault(table.id(), table.definition().getReplicationFactor());
+      int factor =
+          factorsByTableId.getOrDefault(table.id(), table.definition().getReplicationFactor());
       if (factor > usableCount) {
         throw new YardmasterException(
             ErrorCode.INVALID_ARGUMENT,

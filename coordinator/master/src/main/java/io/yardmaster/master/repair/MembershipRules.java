@@ -95,7 +95,9 @@ final class MembershipRules {
     return state
         .pins()
         .losesMajority(
-            tablet.getVoters(), changed.getVoters(), state.partition().layout().getReplicationFactor());
+            tablet.getVoters(),
+            changed.getVoters(),
+            state.partition().layout().getReplicationFactor());
   }
 
   private boolean acceptsWrites(Replica voter) {

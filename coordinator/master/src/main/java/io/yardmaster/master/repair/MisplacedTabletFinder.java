@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * Finds the tablets whose placement needs repair. A partition without findings is examined again
- * only when its layout or definition, or the state of one of its nodes, changes. Used by one thread at a time.
+ * only when its layout or definition, or the state of one of its nodes, changes. Used by one thread
+ * at a time.
  */
 final class MisplacedTabletFinder {
   record Findings(List<TabletKey> misplacedTablets, int underReplicatedCount) {}
@@ -53,7 +54,10 @@ final class MisplacedTabletFinder {
         previousImage.partitions(),
         index.getImage().partitions(),
         (partitionId, before, after) -> {
-          if (after != null && (before == null || before.layout() != after.layout() || before.definition() != after.definition())) {
+          if (after != null
+              && (before == null
+                  || before.layout() != after.layout()
+                  || before.definition() != after.definition())) {
             suspectPartitionIds.add(partitionId);
           }
         });

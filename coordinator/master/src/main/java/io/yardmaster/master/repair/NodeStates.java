@@ -53,8 +53,7 @@ final class NodeStates {
       retainedReplicaCount += isDraining ? 0 : 1;
       freeDestinationCount -= isAlive && !isDraining ? 1 : 0;
     }
-    return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket)
-            > replicationFactor
+    return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket) > replicationFactor
         || (retainedReplicaCount < replicationFactor && freeDestinationCount > 0);
   }
 }

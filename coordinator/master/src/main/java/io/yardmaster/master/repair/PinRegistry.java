@@ -1,9 +1,9 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.TabletLayout;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -72,7 +72,9 @@ final class PinRegistry {
   boolean losesMajority(List<Replica> voters, List<Replica> newVoters, int replicationFactor) {
     return pins.stream()
         .anyMatch(
-            pin -> pin.hasMajority(voters, replicationFactor) && !pin.hasMajority(newVoters, replicationFactor));
+            pin ->
+                pin.hasMajority(voters, replicationFactor)
+                    && !pin.hasMajority(newVoters, replicationFactor));
   }
 
   boolean isPinned(long partitionId) {

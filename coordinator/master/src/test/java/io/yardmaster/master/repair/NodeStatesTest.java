@@ -29,7 +29,8 @@ class NodeStatesTest {
 
   @Test
   void reportsRemovableReplicaWithoutSpareNode() {
-    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, VOTING, CATCHING_UP), 0, 3)).isTrue();
+    assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, VOTING, CATCHING_UP), 0, 3))
+        .isTrue();
     assertThat(withoutSpareNode.isMisplaced(createLayout(VOTING, QUARANTINED), 0, 3)).isTrue();
   }
 

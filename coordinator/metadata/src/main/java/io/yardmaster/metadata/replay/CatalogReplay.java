@@ -1,6 +1,5 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
@@ -8,6 +7,7 @@ import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TableNameCheck;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -108,7 +108,8 @@ record CatalogReplay(MetadataDelta delta) {
     Map<Integer, ColumnDefinition> previousById = new HashMap<>();
     previous
         .getColumnsList()
-        .forEach(column -> previousById.put(StoredColumns.getOriginalId(column.getColumn()), column));
+        .forEach(
+            column -> previousById.put(StoredColumns.getOriginalId(column.getColumn()), column));
     TableDefinition.Builder result = definition.toBuilder();
     for (ColumnDefinition.Builder column : result.getColumnsBuilderList()) {
       ColumnDefinition earlier = previousById.get(StoredColumns.getOriginalId(column.getColumn()));

@@ -30,7 +30,9 @@ record ReplicationReplay(MetadataDelta delta) {
         .forEach(id -> setTarget(delta.getPartition(id), command.getReplicationFactor()));
   }
 
-  /** The partitions of {@code previous} keep their factor, and only its segments get the new one. */
+  /**
+   * The partitions of {@code previous} keep their factor, and only its segments get the new one.
+   */
   void changeDefault(Table previous, int factor) {
     if (factor == previous.definition().getReplicationFactor()) {
       return;

@@ -38,7 +38,8 @@ record WideningReplay(MetadataDelta delta) {
   Optional<CommitRefusal> findRefusal(Commit commit) {
     for (UnmarkedColumns unmarked : commit.getUnmarkedColumnsList()) {
       Table table = delta.catalog.tables().get(unmarked.getTableId());
-      for (ColumnDefinition column : table == null ? List.<ColumnDefinition>of() : table.definition().getColumnsList()) {
+      for (ColumnDefinition column :
+          table == null ? List.<ColumnDefinition>of() : table.definition().getColumnsList()) {
         if (isListed(column, unmarked)) {
           return Optional.of(
               new CommitRefusal(

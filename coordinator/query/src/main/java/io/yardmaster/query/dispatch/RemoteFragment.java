@@ -257,7 +257,8 @@ final class RemoteFragment {
     } else if (reply.getStatus() != Status.OK) {
       handleRefusal(reply);
     } else {
-      Page page = requireNonNull(storedPlan).mergeStatistics(FragmentPages.getBody(reply).getPage());
+      Page page =
+          requireNonNull(storedPlan).mergeStatistics(FragmentPages.getBody(reply).getPage());
       running = !page.getLast();
       awaitingReply = false;
       if (running) {

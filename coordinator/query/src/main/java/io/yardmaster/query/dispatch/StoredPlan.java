@@ -55,7 +55,8 @@ record StoredPlan(Plan plan, BitSet addedIndexes) {
     for (int index = 0; index < page.getStatisticsCount(); index++) {
       OperatorStatistics statistics = page.getStatistics(index);
       if (addedIndexes.get(index)) {
-        OperatorStatistics.Builder scan = merged.getStatisticsBuilder(merged.getStatisticsCount() - 1);
+        OperatorStatistics.Builder scan =
+            merged.getStatisticsBuilder(merged.getStatisticsCount() - 1);
         scan.setElapsedNanos(scan.getElapsedNanos() + statistics.getElapsedNanos());
       } else {
         merged.addStatistics(statistics);
@@ -65,10 +66,13 @@ record StoredPlan(Plan plan, BitSet addedIndexes) {
   }
 
   private static boolean readsWidenedColumn(PlanNode node) {
-    return node.hasScan() && Iterables.any(node.getScan().getColumnsList(), StoredColumns::isWidened);
+    return node.hasScan()
+        && Iterables.any(node.getScan().getColumnsList(), StoredColumns::isWidened);
   }
 
-  /** The predicate stays in the scan, so its conjuncts keep their order and its keys their seeks. */
+  /**
+   * The predicate stays in the scan, so its conjuncts keep their order and its keys their seeks.
+   */
   private static void appendScan(PlanNode.Scan original, Plan.Builder plan) {
     // A scan for several cache entries can have two generations of one column.
     List<Column> stored =
@@ -78,7 +82,8 @@ record StoredPlan(Plan plan, BitSet addedIndexes) {
             .toList();
     List<Expr> outputs = new ArrayList<>();
     original.getColumnsList().forEach(column -> outputs.add(computeValue(column, stored)));
-    int idCount = (original.getIncludePartitionId() ? 1 : 0) + (original.getIncludeTabletId() ? 1 : 0);
+    int idCount =
+        (original.getIncludePartitionId() ? 1 : 0) + (original.getIncludeTabletId() ? 1 : 0);
     for (int offset = 0; offset < idCount; offset++) {
       outputs.add(new Expr.ColumnReference(stored.size() + offset, Types.BIGINT));
     }
@@ -116,7 +121,8 @@ record StoredPlan(Plan plan, BitSet addedIndexes) {
         value = createCall("if", type, isWritten, written, earlier);
       } else {
         value =
-            createCall("coalesce", type, createCall("add", type, earlier, written), earlier, written);
+            createCall(
+                "coalesce", type, createCall("add", type, earlier, written), earlier, written);
       }
     }
     return value;

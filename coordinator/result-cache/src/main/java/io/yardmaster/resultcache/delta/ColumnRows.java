@@ -1,6 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import io.yardmaster.metadata.StoredColumns;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
@@ -12,6 +11,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;

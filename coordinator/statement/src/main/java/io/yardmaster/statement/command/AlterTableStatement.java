@@ -1,27 +1,22 @@
 package io.yardmaster.statement.command;
 
-import io.yardmaster.metadata.proto.Partitioning;
-import io.yardmaster.statement.definition.TableProperties;
-import io.yardmaster.sql.Syntax;
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.common.YardmasterException;
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import java.util.OptionalInt;
-import java.util.Set;
-import java.time.Duration;
-import io.yardmaster.metadata.StoredColumns;
-import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AddPartitionsContext;
 import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
@@ -34,6 +29,7 @@ import io.yardmaster.sql.grammar.SqlParser.ToggleIndexesContext;
 import io.yardmaster.statement.definition.DefinitionEditor;
 import io.yardmaster.statement.definition.PartitionDecoder;
 import io.yardmaster.statement.definition.RewriteRequest;
+import io.yardmaster.statement.definition.TableProperties;
 import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
@@ -41,10 +37,13 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 
 /** ALTER TABLE. Changes of the definition are one command, and the others a {@link ClauseBatch}. */
 public final class AlterTableStatement {
@@ -95,7 +94,8 @@ public final class AlterTableStatement {
       editor.dropIndex(decodeIdentifier(statement.index), statement.ifExists() != null);
     }
     editor.finishChanges(forcesRewrite);
-    if (editor.getDefinition().getDistribution().getIsAutomatic() && !table.definition().getDistribution().getIsAutomatic()) {
+    if (editor.getDefinition().getDistribution().getIsAutomatic()
+        && !table.definition().getDistribution().getIsAutomatic()) {
       context.getImage().requireFeature(Feature.AUTOMATIC_BUCKETS, "BUCKETS AUTO");
     }
     if (editor.getDefinition().getColumnsList().stream().anyMatch(Tables::hasAddedTime)) {
@@ -111,13 +111,15 @@ public final class AlterTableStatement {
     OptionalInt replicationFactor = editor.findPartitionReplicationFactor();
     if (rewrite.isPresent()) {
       checkValid(
-          replicationFactor.isEmpty() && definition.getReplicationFactor() == table.definition().getReplicationFactor(),
+          replicationFactor.isEmpty()
+              && definition.getReplicationFactor() == table.definition().getReplicationFactor(),
           "%s needs a rewrite, so replication_num must change in a statement of its own",
           rewrite.get().cause());
       new RewriteStatements(context).startRewrite(name, table, rewrite.get());
       return;
     }
-    if (Iterables.any(definition.getColumnsList(), column -> StoredColumns.isWidened(column.getColumn()))) {
+    if (Iterables.any(
+        definition.getColumnsList(), column -> StoredColumns.isWidened(column.getColumn()))) {
       context.getImage().requireFeature(Feature.WIDENED_COLUMNS, "Widening a column");
     }
     addCommand(
@@ -168,7 +170,8 @@ public final class AlterTableStatement {
             ? Syntax.decodeIdentifiers(change.identifierList())
             : List.of(decodeIdentifier(change.identifier()));
     OptionalInt factor =
-        TableProperties.decodePartitionProperties(Clauses.decodePropertyList(change.propertyList()));
+        TableProperties.decodePartitionProperties(
+            Clauses.decodePropertyList(change.propertyList()));
     if (factor.isEmpty()) {
       var _ = table.selectPartitions(partitionNames); // The other properties have no effect.
     } else if (table.definition().getPartitioning().getKind() == Partitioning.Kind.NONE) {

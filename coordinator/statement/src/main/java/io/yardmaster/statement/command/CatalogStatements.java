@@ -1,16 +1,15 @@
 package io.yardmaster.statement.command;
 
-import io.yardmaster.metadata.proto.PartitionDefinition;
-import java.util.List;
-import io.yardmaster.metadata.Feature;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.base.Ascii;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CleanLabelContext;
@@ -33,6 +32,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
+import java.util.List;
 
 /** Creates, drops and recovers databases and tables, drops views, and releases labels. */
 public final class CatalogStatements {
@@ -83,12 +83,14 @@ public final class CatalogStatements {
         statement.ifNotExists() != null,
         () ->
             context.executeCommand(
-                Command.newBuilder().setCreateTable(indexes.storeIndexes(applyFeatureLevel(context, command)))),
+                Command.newBuilder()
+                    .setCreateTable(indexes.storeIndexes(applyFeatureLevel(context, command)))),
         ErrorCode.TABLE_EXISTS);
   }
 
   /** Returns {@code command} without what an earlier release would misread, or throws (S14). */
-  public static Command.CreateTable applyFeatureLevel(StatementContext context, Command.CreateTable command) {
+  public static Command.CreateTable applyFeatureLevel(
+      StatementContext context, Command.CreateTable command) {
     checkReplicationFactors(context, command.getPartitionsList());
     Command.CreateTable.Builder result = command.toBuilder();
     if (!context.getImage().supports(Feature.AUTOMATIC_BUCKETS)) {
@@ -97,11 +99,14 @@ public final class CatalogStatements {
     return result.build();
   }
 
-  static void checkReplicationFactors(StatementContext context, List<PartitionDefinition> partitions) {
+  static void checkReplicationFactors(
+      StatementContext context, List<PartitionDefinition> partitions) {
     if (partitions.stream().anyMatch(partition -> partition.getReplicationFactor() != 0)) {
       context
           .getImage()
-          .requireFeature(Feature.REPLICATION_CHANGES, "A partition with another replication_num than its table");
+          .requireFeature(
+              Feature.REPLICATION_CHANGES,
+              "A partition with another replication_num than its table");
     }
   }
 

@@ -1,11 +1,11 @@
 package io.yardmaster.statement.command;
 
-import io.yardmaster.statement.security.Privilege;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 
 import io.yardmaster.metadata.Table;
 import io.yardmaster.sql.grammar.SqlParser.CancelAlterStatementContext;
 import io.yardmaster.statement.definition.RewriteRequest;
+import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.TableName;
 
@@ -18,7 +18,8 @@ public record RewriteStatements(StatementContext context) {
   }
 
   public void cancelRewrite(CancelAlterStatementContext statement) {
-    var _ = context.getTable(Privilege.ALTER_PRIV, context.resolveTableName(statement.qualifiedName()));
+    var _ =
+        context.getTable(Privilege.ALTER_PRIV, context.resolveTableName(statement.qualifiedName()));
     throw createUnsupportedError("CANCEL ALTER TABLE");
   }
 }

@@ -37,7 +37,8 @@ enum ColumnChange {
     boolean keepsType = from.getType().equals(to.getType());
     if (from.getAggregation() != to.getAggregation()
         || (current.getDefaultCurrentTimestamp() && !modified.getDefaultCurrentTimestamp())
-        || (!modified.getDefaultCurrentTimestamp() && from.hasDefaultValue() != to.hasDefaultValue())
+        || (!modified.getDefaultCurrentTimestamp()
+            && from.hasDefaultValue() != to.hasDefaultValue())
         || (keepsType && !from.getDefaultValue().equals(to.getDefaultValue()))) {
       throw createUnsupportedError(
           "MODIFY COLUMN must repeat the aggregation and default of %s. Changing them"
@@ -52,7 +53,9 @@ enum ColumnChange {
     boolean combinesGenerations =
         switch (to.getAggregation()) {
           case NO_AGGREGATION, REPLACE -> true;
-          case SUM -> keepsType || (Types.isDecimal(to.getType()) && to.getType().getScale() <= MAX_SUM_SCALE);
+          case SUM ->
+              keepsType
+                  || (Types.isDecimal(to.getType()) && to.getType().getScale() <= MAX_SUM_SCALE);
           default -> false; // A write folds the default into the generations that it omits (R5).
         };
     return combinesGenerations
@@ -82,15 +85,20 @@ enum ColumnChange {
     return switch (to.getKind()) {
       case STRING ->
           (!ColumnValues.holdsJson(modified) || ColumnValues.holdsJson(current))
-              && (modified.getMaxLength() == 0 || modified.getMaxLength() >= getMaxTextLength(current));
+              && (modified.getMaxLength() == 0
+                  || modified.getMaxLength() >= getMaxTextLength(current));
       case DATETIME ->
-          Types.isTemporal(from) && modified.getDatetimePrecision() >= current.getDatetimePrecision();
+          Types.isTemporal(from)
+              && modified.getDatetimePrecision() >= current.getDatetimePrecision();
       case DECIMAL -> digitCount <= countIntegerDigits(to) && from.getScale() <= to.getScale();
       case TINYINT, SMALLINT, INT, BIGINT ->
           !Types.isDecimal(from) && digitCount <= countIntegerDigits(to);
-      case FLOAT -> from.equals(to) || (Types.isInteger(from) && digitCount <= countIntegerDigits(Types.SMALLINT));
+      case FLOAT ->
+          from.equals(to)
+              || (Types.isInteger(from) && digitCount <= countIntegerDigits(Types.SMALLINT));
       case DOUBLE ->
-          Types.isFloatingPoint(from) || (Types.isInteger(from) && from.getKind() != TypeKind.BIGINT);
+          Types.isFloatingPoint(from)
+              || (Types.isInteger(from) && from.getKind() != TypeKind.BIGINT);
       default -> from.equals(to);
     };
   }
@@ -115,7 +123,10 @@ enum ColumnChange {
       case FLOAT, DOUBLE -> MAX_FLOAT_TEXT_LENGTH;
       case DATE -> "2000-01-01".length();
       case DATETIME ->
-          (column.getDatetimePrecision() == 0 ? "2000-01-01 00:00:00" : "2000-01-01 00:00:00.000000").length();
+          (column.getDatetimePrecision() == 0
+                  ? "2000-01-01 00:00:00"
+                  : "2000-01-01 00:00:00.000000")
+              .length();
       default ->
           "-".length()
               + Math.max(1, countIntegerDigits(type))

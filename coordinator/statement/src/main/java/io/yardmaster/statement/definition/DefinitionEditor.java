@@ -1,9 +1,5 @@
 package io.yardmaster.statement.definition;
 
-import io.yardmaster.metadata.proto.Partitioning;
-import io.yardmaster.metadata.proto.ColumnLineage;
-import java.util.OptionalInt;
-import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
@@ -21,8 +17,11 @@ import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.ColumnLineage;
 import io.yardmaster.metadata.proto.Distribution;
+import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
@@ -50,6 +49,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,8 @@ public final class DefinitionEditor {
       if (StoredColumns.isWidened(column.getColumn())
           && (forcesRewrite || !rewriteCauses.isEmpty())
           && rewrittenPartitionNames.isEmpty()) {
-        rewriteCauses.add("Converting the stored values of column '%s'".formatted(column.getName()));
+        rewriteCauses.add(
+            "Converting the stored values of column '%s'".formatted(column.getName()));
         column.setColumn(StoredColumns.getLastGeneration(column.getColumn()));
         assignNewId(index);
       }
@@ -135,7 +136,8 @@ public final class DefinitionEditor {
       case ModifyColumnContext modify -> modifyColumn(modify);
       case SqlParser.OrderColumnsContext order ->
           orderColumns(decodeIdentifiers(order.identifierList()));
-      case SqlParser.ModifyDistributionContext modify -> setDefaultBuckets(modify.distributionClause());
+      case SqlParser.ModifyDistributionContext modify ->
+          setDefaultBuckets(modify.distributionClause());
       case SqlParser.RedistributeContext redistribute -> redistribute(redistribute);
       case ModifyColumnCommentContext modify ->
           table
@@ -403,7 +405,9 @@ public final class DefinitionEditor {
 
   private void redistribute(SqlParser.RedistributeContext syntax) {
     Distribution distribution = TableDecoder.decodeDistribution(syntax.distributionClause(), table);
-    checkValid(!distribution.getIsAutomatic(), "BUCKETS AUTO applies only to new partitions; use MODIFY DISTRIBUTION");
+    checkValid(
+        !distribution.getIsAutomatic(),
+        "BUCKETS AUTO applies only to new partitions; use MODIFY DISTRIBUTION");
     rewrittenPartitionNames = Clauses.decodePartitionNames(syntax.partitionSelection());
     checkValid(
         rewrittenPartitionNames.isEmpty()
@@ -424,7 +428,8 @@ public final class DefinitionEditor {
     if (factor.isPresent() || defaultFactor.isPresent()) {
       table.setReplicationFactor(defaultFactor.orElseGet(factor::getAsInt));
       TableProperties.DYNAMIC_REPLICATION_NAMES.forEach(table::removeProperties);
-      partitionReplicationFactor = isPartitioned ? factor : OptionalInt.of(table.getReplicationFactor());
+      partitionReplicationFactor =
+          isPartitioned ? factor : OptionalInt.of(table.getReplicationFactor());
     }
     TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);

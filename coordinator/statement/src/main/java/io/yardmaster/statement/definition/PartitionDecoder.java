@@ -62,7 +62,8 @@ public final class PartitionDecoder {
 
   /** Decodes {@code ALTER TABLE ... ADD PARTITION[S]}. */
   public List<PartitionDefinition> decodeAddition(AddPartitionsContext syntax) {
-    int replicationFactor = decodeReplicationFactor(Clauses.decodeProperties(syntax.propertiesClause()));
+    int replicationFactor =
+        decodeReplicationFactor(Clauses.decodeProperties(syntax.propertiesClause()));
     Distribution distribution =
         syntax.distributionClause() == null
             ? table.getDistribution()

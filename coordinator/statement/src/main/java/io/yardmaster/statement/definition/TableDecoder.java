@@ -1,6 +1,5 @@
 package io.yardmaster.statement.definition;
 
-import io.yardmaster.metadata.StoredColumns;
 import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
@@ -18,6 +17,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
@@ -333,8 +333,10 @@ public final class TableDecoder {
 
   private static void applyProperties(
       Map<String, String> properties, TableDefinition.Builder table, DefinitionOrigin origin) {
-    int defaultFactor = TableProperties.getDynamicReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR);
-    table.setReplicationFactor(TableProperties.removeReplicationFactor(properties, "").orElse(defaultFactor));
+    int defaultFactor =
+        TableProperties.getDynamicReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR);
+    table.setReplicationFactor(
+        TableProperties.removeReplicationFactor(properties, "").orElse(defaultFactor));
     String sequenceName = properties.remove(TableProperties.SEQUENCE_COLUMN);
     String sequenceType = properties.remove(TableProperties.SEQUENCE_TYPE);
     if (sequenceType != null) {

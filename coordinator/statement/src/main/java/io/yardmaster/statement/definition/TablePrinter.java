@@ -91,7 +91,9 @@ public final class TablePrinter {
         "DISTRIBUTED BY "
             + (hashColumns.isEmpty() ? "RANDOM" : "HASH" + formatNames(hashColumns))
             + " BUCKETS "
-            + (definition.getDistribution().getIsAutomatic() ? "AUTO" : String.valueOf(definition.getDistribution().getBucketCount())));
+            + (definition.getDistribution().getIsAutomatic()
+                ? "AUTO"
+                : String.valueOf(definition.getDistribution().getBucketCount())));
     return lines
         .add(
             TableProperties.getPrintedProperties(definition).entrySet().stream()
@@ -173,7 +175,8 @@ public final class TablePrinter {
     }
     int replicationFactor = partition.getReplicationFactor();
     if (replicationFactor > 0 && replicationFactor != table.getReplicationFactor()) {
-      properties.add(formatProperty(TableProperties.REPLICATION_NUM, String.valueOf(replicationFactor)));
+      properties.add(
+          formatProperty(TableProperties.REPLICATION_NUM, String.valueOf(replicationFactor)));
     }
     if (PartitionDecoder.isMinimum(partition.getLowerBound(), Tables.getPartitionColumns(table))) {
       properties.add(formatProperty(PartitionDecoder.INCLUDES_NULL, "false"));

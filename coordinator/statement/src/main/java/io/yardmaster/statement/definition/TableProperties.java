@@ -1,6 +1,5 @@
 package io.yardmaster.statement.definition;
 
-import java.util.OptionalInt;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNullElse;
@@ -15,6 +14,7 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Tables;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,7 +31,9 @@ public final class TableProperties {
   private static final String DYNAMIC_PARTITION_PREFIX = "dynamic_partition.";
   static final String DYNAMIC_BUCKETS = DYNAMIC_PARTITION_PREFIX + "buckets";
   static final ImmutableSet<String> DYNAMIC_REPLICATION_NAMES =
-      ImmutableSet.of(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM, DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
+      ImmutableSet.of(
+          DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM,
+          DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
   private static final Pattern ALLOCATION =
       Pattern.compile("tag\\.location\\.default\\s*:\\s*(\\d+)");
 
@@ -71,7 +73,9 @@ public final class TableProperties {
 
   private TableProperties() {}
 
-  /** Removes both spellings of the replication factor with {@code prefix} from {@code properties}. */
+  /**
+   * Removes both spellings of the replication factor with {@code prefix} from {@code properties}.
+   */
   static OptionalInt removeReplicationFactor(Map<String, String> properties, String prefix) {
     String number = properties.remove(prefix + REPLICATION_NUM);
     String allocation = properties.remove(prefix + REPLICATION_ALLOCATION);
@@ -137,7 +141,10 @@ public final class TableProperties {
                 !isIgnored(property) && !property.getKey().startsWith(DYNAMIC_PARTITION_PREFIX)));
   }
 
-  /** Returns the replication factor in the properties of a partition, which can have no other effect. */
+  /**
+   * Returns the replication factor in the properties of a partition, which can have no other
+   * effect.
+   */
   public static OptionalInt decodePartitionProperties(Map<String, String> properties) {
     OptionalInt factor = removeReplicationFactor(properties, "");
     Clauses.refuseProperties(Maps.filterEntries(properties, property -> !isIgnored(property)));

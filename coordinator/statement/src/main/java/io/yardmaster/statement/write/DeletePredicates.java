@@ -1,17 +1,17 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.statement.support.Errors;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Values;
+import io.yardmaster.metadata.StoredColumns;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DeleteCondition;
 import io.yardmaster.protocol.DeleteCondition.Operator;
 import io.yardmaster.protocol.DeletePredicate;
+import io.yardmaster.statement.support.Errors;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.statement.command.CatalogStatements;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -36,6 +35,7 @@ import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.QueryContext;
 import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.TableDecoder;
 import io.yardmaster.statement.index.IndexStatements;
@@ -175,7 +175,10 @@ public final class InsertStatements {
     long loaderTxnId = context.awaitResult(context.getCluster().master().allocateTxnId().copy());
     long tableId =
         createLoadedTable(
-            name, indexes.storeIndexes(CatalogStatements.applyFeatureLevel(context, command)).toBuilder().setLoaderTxnId(loaderTxnId).build());
+            name,
+            indexes.storeIndexes(CatalogStatements.applyFeatureLevel(context, command)).toBuilder()
+                .setLoaderTxnId(loaderTxnId)
+                .build());
     try {
       // The load begins at the statement's snapshot, which the query reads and which lacks the
       // table.

@@ -182,8 +182,7 @@ public final class UpdateStatements {
       PartitionSelector selector = new PartitionSelector(context.getImage(), table);
       List<Partition> partitions =
           selector
-              .selectPartitions(
-                  partitionNames, table.getColumns(), compiled.orElseThrow())
+              .selectPartitions(partitionNames, table.getColumns(), compiled.orElseThrow())
               .toList();
       attemptPartitionIds = Lists.transform(partitions, Partition::id);
       // The master can compare only the keys of delete markers with those of a pre-commit.

@@ -1,9 +1,9 @@
 package io.yardmaster.statement.definition;
 
-import io.yardmaster.metadata.StoredColumns;
-import io.yardmaster.protocol.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.metadata.StoredColumns;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.statement.support.Tables;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package io.yardmaster.acceptance.load;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Tag;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,8 +14,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -89,15 +89,18 @@ class LiveChangeModelTest {
   private int typeIndex;
 
   static Stream<Arguments> listCases() {
-    return Lists.<Object>cartesianProduct(List.of(Model.values()), List.of(Size.values()), List.of(false, true))
+    return Lists.<Object>cartesianProduct(
+            List.of(Model.values()), List.of(Size.values()), List.of(false, true))
         .stream()
-        .filter(values -> values.get(2).equals(false) || ((Model) values.get(0)).key.equals("UNIQUE"))
+        .filter(
+            values -> values.get(2).equals(false) || ((Model) values.get(0)).key.equals("UNIQUE"))
         .map(values -> Arguments.of(values.toArray()));
   }
 
   @ParameterizedTest
   @CsvSource({"APPEND, LOGGED, false", "UPSERT, JOURNALED, true"})
-  void alteredTableHasTheRowsOfTheModel(Model model, Size size, boolean isPartial) throws IOException {
+  void alteredTableHasTheRowsOfTheModel(Model model, Size size, boolean isPartial)
+      throws IOException {
     runCase(model, size, isPartial);
   }
 
@@ -110,7 +113,10 @@ class LiveChangeModelTest {
 
   private void runCase(Model model, Size size, boolean isPartial) throws IOException {
     this.model = model;
-    random = new Random(List.of(model.ordinal(), size.ordinal(), isPartial).hashCode() + Long.getLong("yardmaster.alterSeed", 0));
+    random =
+        new Random(
+            List.of(model.ordinal(), size.ordinal(), isPartial).hashCode()
+                + Long.getLong("yardmaster.alterSeed", 0));
     createTable("t", getType().name());
     createTable("model", WIDEST_TYPE);
     List<Position> positions = new ArrayList<>(List.of(Position.values()));
@@ -123,7 +129,8 @@ class LiveChangeModelTest {
       compareAnswers();
       writeRandomRows();
     }
-    assertThat(database.executeSql("ADMIN CHECK TABLE $db.t").toString()).doesNotContain("INCONSISTENT");
+    assertThat(database.executeSql("ADMIN CHECK TABLE $db.t").toString())
+        .doesNotContain("INCONSISTENT");
   }
 
   private void createTable(String name, String type) {
@@ -140,7 +147,8 @@ class LiveChangeModelTest {
                 model.key));
   }
 
-  private void loadAcrossChange(Position position, Size size, boolean isPartial) throws IOException {
+  private void loadAcrossChange(Position position, Size size, boolean isPartial)
+      throws IOException {
     history.add(position.name());
     String lines = drawLines(isPartial).repeat(size.repeatCount);
     String label = "load" + typeIndex;
@@ -163,7 +171,10 @@ class LiveChangeModelTest {
     } else {
       JsonNode reply =
           database.sendLoadAroundActions(
-              "t", List.of(lines, ""), List.of(this::alterAndWrite), ObjectArrays.concat(headers, "column_separator:,"));
+              "t",
+              List.of(lines, ""),
+              List.of(this::alterAndWrite),
+              ObjectArrays.concat(headers, "column_separator:,"));
       history.add(reply.toString());
       if (!reply.path("Status").asText().equals("Success")) {
         assertThat(size == Size.STAGED && isPartial && reply.path("Retryable").asBoolean())
@@ -202,7 +213,9 @@ class LiveChangeModelTest {
     for (int step = 0; step < 3; step++) {
       int key = random.nextInt(KEY_COUNT);
       switch (random.nextInt(isUnique ? 7 : 3)) {
-        case 0 -> runStatement("INSERT INTO $table (k, v) VALUES (%d, %s)".formatted(key, drawValue("NULL")));
+        case 0 ->
+            runStatement(
+                "INSERT INTO $table (k, v) VALUES (%d, %s)".formatted(key, drawValue("NULL")));
         case 1 ->
             runStatement(
                 model == Model.UPSERT_NOT_NULL
@@ -214,8 +227,11 @@ class LiveChangeModelTest {
         case 5 -> runStatement("DELETE FROM $table WHERE v < 0 AND k >= " + KEY_COUNT);
         default -> loadRows(drawLines(true), describeLoad(true));
       }
-      // Only these keys are deleted, since a partial update of a NOT NULL column is not the subject.
-      runStatement("INSERT INTO $table (k, v) VALUES (%d, %s)".formatted(KEY_COUNT + key % 2, drawValue("NULL")));
+      // Only these keys are deleted, since a partial update of a NOT NULL column is not the
+      // subject.
+      runStatement(
+          "INSERT INTO $table (k, v) VALUES (%d, %s)"
+              .formatted(KEY_COUNT + key % 2, drawValue("NULL")));
       compareAnswers();
     }
   }
@@ -224,18 +240,23 @@ class LiveChangeModelTest {
   private void compareAnswers() {
     String value = "CAST(v AS %s)".formatted(WIDEST_TYPE);
     String storedValues =
-        database.executeSql("SELECT DISTINCT CAST(v AS BIGINT) FROM $db.model WHERE v != 7").stream()
+        database
+            .executeSql("SELECT DISTINCT CAST(v AS BIGINT) FROM $db.model WHERE v != 7")
+            .stream()
             .map(row -> row.substring(1, row.length() - 1) + ", ")
             .collect(joining("", "", "0"));
     for (String query :
         List.of(
             "SELECT k, %s, other, count(*) FROM $table GROUP BY 1, 2, 3".formatted(value),
-            "SELECT count(v), sum(%s), sum(other) FROM $table WHERE v > 0 OR v IS NULL".formatted(value),
-            "SELECT DISTINCT %s FROM $table WHERE k = %d".formatted(value, random.nextInt(KEY_COUNT)),
+            "SELECT count(v), sum(%s), sum(other) FROM $table WHERE v > 0 OR v IS NULL"
+                .formatted(value),
+            "SELECT DISTINCT %s FROM $table WHERE k = %d"
+                .formatted(value, random.nextInt(KEY_COUNT)),
             "SELECT k, count(*) FROM $table WHERE v IN (%s) GROUP BY k".formatted(storedValues))) {
       assertThat(database.executeSql(query.replace("$table", "$db.t")))
           .as(() -> "%s after\n%s".formatted(query, String.join("\n", history)))
-          .containsExactlyInAnyOrderElementsOf(database.executeSql(query.replace("$table", "$db.model")));
+          .containsExactlyInAnyOrderElementsOf(
+              database.executeSql(query.replace("$table", "$db.model")));
     }
   }
 
@@ -252,7 +273,9 @@ class LiveChangeModelTest {
   }
 
   private static String[] describeLoad(boolean isPartial) {
-    return isPartial ? new String[] {"partial_columns:true", "columns:k,v"} : new String[] {"columns:k,v,other"};
+    return isPartial
+        ? new String[] {"partial_columns:true", "columns:k,v"}
+        : new String[] {"columns:k,v,other"};
   }
 
   private String describeColumn(String type) {
@@ -263,7 +286,13 @@ class LiveChangeModelTest {
   private String drawLines(boolean isPartial) {
     int firstKey = random.nextInt(KEY_COUNT);
     return IntStream.range(0, KEY_COUNT)
-        .mapToObj(row -> "%d,%s%s\n".formatted((firstKey + row % 7) % KEY_COUNT, drawValue("\\N"), isPartial ? "" : "," + row))
+        .mapToObj(
+            row ->
+                "%d,%s%s\n"
+                    .formatted(
+                        (firstKey + row % 7) % KEY_COUNT,
+                        drawValue("\\N"),
+                        isPartial ? "" : "," + row))
         .collect(joining());
   }
 
