@@ -133,21 +133,48 @@ class CacheCostTest {
   }
 
   @Test
-  void waitsLongerForALaggingEntryWhoseScansWouldOverloadTheNodes() {
+  void limitsTheScansThatBypassALaggingEntry() {
     buildPanel();
     fixture.deltas.setMode(FakeDeltaSource.Mode.STALLED);
     warehouse.loadRandomRows(events, 5, random);
-    List<CompletableFuture<List<String>>> queries =
-        Stream.generate(() -> fixture.startReader(fixture.openResult(createPanelOfNextHub())))
-            .limit(50)
-            .toList();
-    long startNanos = fixture.eventLoop.nanoTime();
 
+    List<CompletableFuture<List<String>>> queries = startPanels(50);
+    long startNanos = fixture.eventLoop.nanoTime();
     queries.forEach(fixture::awaitRows);
 
     assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
-        .as("50 scans of 0.2 s are 2 cores")
-        .isCloseTo(Duration.ofSeconds(4), Duration.ofMillis(200));
+        .as("50 scans of 0.2 s on 2 cores, after a lag of 1 s and with the credit of 1 s")
+        .isCloseTo(Duration.ofSeconds(5), Duration.ofMillis(500));
+  }
+
+  /** A second gap makes the entry a loss, whose misses would all scan beside its next build. */
+  @Test
+  void limitsTheScansBesideARebuildAfterRepeatedGaps() {
+    buildPanel();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.GAP);
+    for (int load = 0; load < 2; load++) {
+      warehouse.loadRandomRows(events, 5, random);
+      fixture.advanceClock(Duration.ofSeconds(6));
+      runPanelOfNextHub();
+    }
+    warehouse.loadRandomRows(events, 5, random);
+    fixture.advanceClock(Duration.ofSeconds(6));
+    Permit buildPermits = occupyBuildQueue();
+
+    List<CompletableFuture<List<String>>> queries = startPanels(100);
+    fixture.advanceClock(Duration.ofSeconds(3));
+    buildPermits.close();
+    queries.forEach(fixture::awaitRows);
+
+    assertThat(fixture.nodes.takeScannedTabletCount() / TABLET_COUNT)
+        .as("scans of 0.2 s on 2 cores for 3 s, with the credit of 1 s, and the build")
+        .isLessThan(45);
+  }
+
+  private List<CompletableFuture<List<String>>> startPanels(int count) {
+    return Stream.generate(() -> fixture.startReader(fixture.openResult(createPanelOfNextHub())))
+        .limit(count)
+        .toList();
   }
 
   @Test

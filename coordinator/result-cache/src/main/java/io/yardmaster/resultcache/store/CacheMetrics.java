@@ -26,6 +26,8 @@ final class CacheMetrics {
   final Counter deferredBuilds;
   final Counter advances;
   final Counter failedAdvances;
+  final Counter grantedBypasses;
+  final Counter refusedBypasses;
   final Counter evictions;
   final Counter matchingVerifications;
   final Counter differingVerifications;
@@ -46,6 +48,8 @@ final class CacheMetrics {
     deferredBuilds = createCounter("builds", "deferred");
     advances = createCounter("advances", "advanced");
     failedAdvances = createCounter("advances", "dropped");
+    grantedBypasses = createCounter("bypasses", "granted");
+    refusedBypasses = createCounter("bypasses", "refused");
     evictions = registry.counter(PREFIX + "evictions");
     matchingVerifications = createCounter("verifications", "equal");
     differingVerifications = createCounter("verifications", "different");

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.store;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
@@ -34,15 +35,14 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
-  /** The node cores that the queries of one lagging entry can take without overloading them. */
-  private static final double SCAN_CORES_PER_ENTRY = 0.5;
-
-  private static final double MAX_LAG_EXTENSION = 10;
+  /** How often a query that waits for a lagging entry asks the {@link BypassLimiter} again. */
+  private static final Duration BYPASS_RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
   private final BuildScheduler scheduler;
+  private final BypassLimiter bypassLimiter;
   private final MetadataImage image;
   private final ViewScanner queryScanner;
   private final Set<HashCode> newFingerprints = new HashSet<>();
@@ -52,8 +52,10 @@ public final class CacheReader implements AutoCloseable {
   private final List<CacheEntry> missedEntries = new ArrayList<>();
   private long missedCost;
 
-  /** A query that looks an entry up again adds no demand. */
-  private final Map<CacheEntry, Long> maxLagNanosByEntry = new HashMap<>();
+  /** The partitions that the query may scan although they have entries. Timers add to it. */
+  private final Set<Long> bypassedPartitionIds = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isClosed;
 
   /** Has the versions at which maintained entries are built. */
   private MetadataImage buildImage;
@@ -65,8 +67,10 @@ public final class CacheReader implements AutoCloseable {
       EntryStore store,
       BuildPolicy policy,
       BuildScheduler scheduler,
+      BypassLimiter bypassLimiter,
       MetadataImage image,
       ViewScanner queryScanner) {
+    this.bypassLimiter = bypassLimiter;
     this.services = services;
     this.store = store;
     this.policy = policy;
@@ -189,19 +193,31 @@ public final class CacheReader implements AutoCloseable {
   /** Ends the unfinished builds of single versions. Those of maintained views continue. */
   @Override
   public void close() {
+    isClosed = true;
     unstartedClaims.values().forEach(ownedClaims::addAll);
     unstartedClaims.clear();
     ownedClaims.forEach(CacheEntry.Claim::abandon);
     ownedClaims.clear();
   }
 
-  private static boolean shouldAwaitEntries(List<CacheEntry> entries, PartitionTablets tablets) {
+  private boolean shouldAwaitEntries(List<CacheEntry> entries, PartitionTablets tablets) {
     boolean shouldAwait = true;
     for (CacheEntry entry : entries) {
       shouldAwait &=
           !entry.isBuilding() || entry.getAccount().shouldAwaitBuild(tablets.estimateScanNanos());
     }
-    return shouldAwait;
+    return shouldAwait || !tryBypassEntries(tablets);
+  }
+
+  /** Returns whether the query may scan {@code tablets} instead of waiting for their entries. */
+  private boolean tryBypassEntries(PartitionTablets tablets) {
+    long partitionId = tablets.partition().id();
+    if (tablets.estimateRowCount() < MIN_ROW_COUNT_TO_AWAIT_BUILD
+        || bypassedPartitionIds.contains(partitionId)) {
+      return true;
+    }
+    return bypassLimiter.tryAcquire(tablets.estimateScanNanos())
+        && bypassedPartitionIds.add(partitionId);
   }
 
   private boolean isNew(List<EntryDefinition> candidate, PartitionTablets tablets) {
@@ -258,10 +274,7 @@ public final class CacheReader implements AutoCloseable {
     CompletableFuture<Optional<EntryState>> state =
         entry.getState(tablets.getVersion(), tablets.estimateScanCost());
     if (!state.isDone() && entry.isMaintained()) {
-      long maxLagNanos =
-          maxLagNanosByEntry.computeIfAbsent(
-              entry, _ -> computeMaxLagNanos(entry, tablets, savedNanos));
-      state = limitLag(state, entry, maxLagNanos);
+      state = limitLag(state, entry, tablets);
     }
     if (!state.isDone()) {
       account.beginWait(savedNanos);
@@ -272,37 +285,35 @@ public final class CacheReader implements AutoCloseable {
   }
 
   /**
-   * Scans answer sooner than a lagging entry only if the nodes have the cores for them. The scans
-   * of a panel in high demand would queue instead, and slow the loads and the entry further.
-   */
-  private long computeMaxLagNanos(CacheEntry entry, PartitionTablets tablets, long savedNanos) {
-    double demandCores =
-        entry.getAccount().addWaitingQuery(savedNanos, services.clock().nanoTime());
-    double extension = Math.clamp(demandCores / SCAN_CORES_PER_ENTRY, 1, MAX_LAG_EXTENSION);
-    return Math.max((long) (extension * services.maxLag().toNanos()), tablets.estimateScanNanos());
-  }
-
-  /**
-   * Returns a copy of {@code state} that is empty once the entry lags by {@code maxLagNanos}. The
-   * advance continues. The time of a first build is no lag.
+   * Returns a copy of {@code state} that is empty once the entry lags too much and the query may
+   * bypass it. The advance continues. The time of a first build is no lag.
    */
   private CompletableFuture<Optional<EntryState>> limitLag(
-      CompletableFuture<Optional<EntryState>> state, CacheEntry entry, long maxLagNanos) {
+      CompletableFuture<Optional<EntryState>> state, CacheEntry entry, PartitionTablets tablets) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
+    long maxLagNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
     var _ =
-        entry.awaitFirstBuild().thenRun(() -> expireAfter(copy, maxLagNanos - entry.getLagNanos()));
+        entry
+            .awaitFirstBuild()
+            .thenRun(() -> bypassAfter(copy, tablets, maxLagNanos - entry.getLagNanos()));
     return copy;
   }
 
-  private void expireAfter(CompletableFuture<Optional<EntryState>> state, long timeoutNanos) {
-    if (timeoutNanos <= 0) {
+  private void bypassAfter(
+      CompletableFuture<Optional<EntryState>> state, PartitionTablets tablets, long delayNanos) {
+    if (state.isDone()) {
+      return;
+    }
+    if (delayNanos <= 0 && (isClosed || tryBypassEntries(tablets))) {
       state.complete(Optional.empty());
       return;
     }
     EventLoop.Cancellable timer =
         services
             .clock()
-            .schedule(Duration.ofNanos(timeoutNanos), () -> state.complete(Optional.empty()));
+            .schedule(
+                delayNanos <= 0 ? BYPASS_RETRY_INTERVAL : Duration.ofNanos(delayNanos),
+                () -> bypassAfter(state, tablets, /* delayNanos= */ 0));
     var _ = state.thenRun(timer::cancel);
   }
 }

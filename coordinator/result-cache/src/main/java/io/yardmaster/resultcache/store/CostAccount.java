@@ -30,8 +30,6 @@ final class CostAccount {
   /** A query waits for a build that costs at most this much more than its scan. */
   private static final long MAX_EXTRA_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final double DEMAND_WINDOW_NANOS = (double) Duration.ofSeconds(5).toNanos();
-
   private long buildCredit = ALLOWANCE_NANOS;
   private long expectedBuildNanos;
   private int lossCount;
@@ -49,9 +47,6 @@ final class CostAccount {
    * The scans of the queries that wait for a state. If that is dropped, they have waited in vain.
    */
   private long awaitedScanNanos;
-
-  private double waitingCores;
-  private long lastWaitNanos;
 
   synchronized void recordMiss(long missNanos) {
     buildCredit += (long) (missNanos * Math.pow(BUILD_CREDIT_PER_MISS, 1 - lossCount));
@@ -110,18 +105,6 @@ final class CostAccount {
     if (spentNanos > 0) {
       lossCount = Math.min(lossCount + 1, MAX_LOSS_COUNT);
     }
-  }
-
-  /**
-   * Records a query that has to wait for the entry, and returns the recent scans of such queries as
-   * a number of cores.
-   */
-  synchronized double addWaitingQuery(long missNanos, long nowNanos) {
-    waitingCores =
-        waitingCores * Math.exp(-Math.max(0, nowNanos - lastWaitNanos) / DEMAND_WINDOW_NANOS)
-            + missNanos / DEMAND_WINDOW_NANOS;
-    lastWaitNanos = nowNanos;
-    return waitingCores;
   }
 
   synchronized void beginWait(long missNanos) {

@@ -38,7 +38,7 @@ public final class ResultCache {
       Setting.ofDuration(
           "query_result_cache_max_lag",
           "1s",
-          "Queries scan while a cached result lags behind the loads by more than this, and by more than their scan costs.");
+          "Queries scan while a cached result lags behind the loads by more than this, and by more than their scan costs, as long as the nodes have room for the scans.");
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
 
@@ -50,6 +50,7 @@ public final class ResultCache {
 
   private final CacheEnvironment environment;
   private final EntryServices services;
+  private final BypassLimiter bypassLimiter;
   private final EntryStore store;
   private final BuildPolicy policy;
   private final BuildScheduler scheduler;
@@ -76,6 +77,7 @@ public final class ResultCache {
             environment.settings().get(MAX_LAG),
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
+    bypassLimiter = new BypassLimiter(environment, services.metrics());
     store = new EntryStore(services);
     auditor = new MaintenanceAuditor(services.deltas());
     refresher = new EntryRefresher(services.clock());
@@ -115,7 +117,7 @@ public final class ResultCache {
    * @param queryScanner builds single versions, under the query's deadline and memory limit
    */
   public CacheReader openReader(MetadataImage image, ViewScanner queryScanner) {
-    return new CacheReader(services, store, policy, scheduler, image, queryScanner);
+    return new CacheReader(services, store, policy, scheduler, bypassLimiter, image, queryScanner);
   }
 
   public KeyedViewStore getKeyedViews() {

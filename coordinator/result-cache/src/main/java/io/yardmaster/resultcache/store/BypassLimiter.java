@@ -1,0 +1,54 @@
+package io.yardmaster.resultcache.store;
+
+import io.yardmaster.admission.Admission;
+import java.time.Duration;
+import io.yardmaster.admission.ResourceGroup;
+/**
+ * Bounds the scans that queries send instead of waiting for an entry that is being built or lags,
+ * over all entries together. Such scans slow the builds and the reads of replaced rows, so without
+ * a bound they keep an overload going after its cause has ended. Thread-safe. See
+ * journal/cache-overload.md.
+ */
+final class BypassLimiter {
+  // The node cores that one coordinator's scans may take.
+  private static final double MIN_CORES = 2;
+  private static final double NODES_PER_CORE = 64;
+
+  /** Unused credit accumulates for this long. */
+  private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final CacheEnvironment environment;
+  private final Admission admission;
+  private final CacheMetrics metrics;
+
+  // Guarded by this. The time until which the granted scans use up the cores.
+  private long busyUntilNanos;
+
+  BypassLimiter(CacheEnvironment environment, CacheMetrics metrics) {
+    this.environment = environment;
+    this.admission = environment.admission();
+    this.metrics = metrics;
+    busyUntilNanos = admission.getClock().nanoTime() - BURST_NANOS;
+  }
+
+  /** Returns whether a query may now send a scan of {@code scanNanos}, and then charges it. */
+  synchronized boolean tryAcquire(long scanNanos) {
+    long nowNanos = admission.getClock().nanoTime();
+    if (busyUntilNanos - nowNanos > 0 || areScansQueued()) {
+      metrics.refusedBypasses.increment();
+      return false;
+    }
+    double cores =
+        Math.max(MIN_CORES, environment.newestImage().get().nodes().size() / NODES_PER_CORE);
+    busyUntilNanos =
+        nowNanos - Math.min(nowNanos - busyUntilNanos, BURST_NANOS) + (long) (scanNanos / cores);
+    metrics.grantedBypasses.increment();
+    return true;
+  }
+
+  /** A scan that has to queue is no faster than the entry. */
+  private boolean areScansQueued() {
+    return admission.getQueue(ResourceGroup.MEDIUM_QUERIES).getWaitingCount() > 0
+        || admission.getQueue(ResourceGroup.LARGE_QUERIES).getWaitingCount() > 0;
+  }
+}
