@@ -1,5 +1,9 @@
 package io.yardmaster.resultcache.delta;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.cluster.WrittenChunk;
@@ -41,19 +45,28 @@ final class ChunkPusher {
     }
     Set<String> addresses = new TreeSet<>(subscriptions.listSubscribedPeers(partitionId));
     context.findRemoteOwner(partitionId).ifPresent(addresses::add);
-    if (!addresses.isEmpty()) {
-      IntPredicate isNeeded = subscriptions.findNeededColumns(partitionId);
-      // Only the narrow copy is reserved, since the call may take much longer than the copying.
-      var _ =
-          CompletableFuture.supplyAsync(
-                  () -> chunk.retainColumns(isNeeded),
-                  context.getRowExecutor(chunk.retainedBytes()))
-              .thenCompose(
-                  needed ->
-                      context.runWithMemory(
-                          needed.retainedBytes(),
-                          () -> sendRequest(encodeChunk(needed), addresses)));
+    Map<Optional<IntSet>, Set<String>> addressesByColumnIds = new LinkedHashMap<>();
+    for (String address : addresses) {
+      addressesByColumnIds
+          .computeIfAbsent(
+              Optional.ofNullable(subscriptions.findPeerColumnIds(partitionId, address)),
+              _ -> new TreeSet<>())
+          .add(address);
     }
+    addressesByColumnIds.forEach(
+        (columnIds, peers) ->
+            pushColumns(chunk, Subscriptions.createColumnTest(columnIds.orElse(null)), peers));
+  }
+
+  /** Only the narrow copy is reserved, since the call may take much longer than the copying. */
+  private void pushColumns(ReceivedWrite chunk, IntPredicate isNeeded, Set<String> addresses) {
+    var _ =
+        CompletableFuture.supplyAsync(
+                () -> chunk.retainColumns(isNeeded), context.getRowExecutor(chunk.retainedBytes()))
+            .thenCompose(
+                needed ->
+                    context.runWithMemory(
+                        needed.retainedBytes(), () -> sendRequest(encodeChunk(needed), addresses)));
   }
 
   private CompletableFuture<Void> sendRequest(PushRequest request, Set<String> addresses) {

@@ -108,7 +108,13 @@ final class DeltaBuilder {
       for (List<VisibleWrite> group : groups) {
         Supplier<CompletableFuture<List<StoredDelta>>> step =
             planGroup(table, columns, group, hints);
-        result = result.thenComposeAsync(_ -> storeDeltas(group, step.get()), context.loop());
+        result =
+            result.thenComposeAsync(
+                _ ->
+                    hasOwnerSupplied(range, group)
+                        ? CompletableFuture.allOf()
+                        : storeDeltas(group, step.get()),
+                context.loop());
       }
     }
     return result.exceptionally(
@@ -119,6 +125,18 @@ final class DeltaBuilder {
               YardmasterException.from(failure).getMessage());
           return null;
         });
+  }
+
+  /** A remote owner may have answered after all, while the earlier groups were read. */
+  private boolean hasOwnerSupplied(DeltaRange range, List<VisibleWrite> group) {
+    DeltaRange groupRange =
+        new DeltaRange(
+            range.partitionId(),
+            group.getFirst().change().version() - 1,
+            group.getLast().change().version(),
+            range.columns());
+    return context.findRemoteOwner(range.partitionId()).isPresent()
+        && logs.findMissingRange(groupRange).isEmpty();
   }
 
   /**

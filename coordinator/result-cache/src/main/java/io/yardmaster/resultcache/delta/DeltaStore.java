@@ -159,7 +159,12 @@ public final class DeltaStore implements DeltaSource {
             .findRemoteOwner(range.partitionId())
             .map(owner -> fetcher.fetchNewDeltas(owner, read.getRemainingRange()))
             .orElse(CompletableFuture.allOf())
-            .thenComposeAsync(_ -> retrySources(read, startNanos), context.loop())
+            .thenComposeAsync(
+                _ -> {
+                  pollOwner(read);
+                  return retrySources(read, startNanos);
+                },
+                context.loop())
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
@@ -167,6 +172,33 @@ public final class DeltaStore implements DeltaSource {
                         "Cannot load deltas of partitionId={}", range.partitionId(), failure);
                   }
                   read.finish();
+                },
+                context.loop());
+  }
+
+  /**
+   * Asks the owner again until it answers. One that was only paused has the deltas from its key index
+   * long before this coordinator has read them from the nodes.
+   */
+  private void pollOwner(PendingRead read) {
+    if (read.isFinished() || context.findRemoteOwner(read.getRemainingRange().partitionId()).isEmpty()) {
+      return;
+    }
+    var _ =
+        context
+            .awaitDelay(RETRY_INTERVAL)
+            .thenCompose(
+                _ ->
+                    context
+                        .findRemoteOwner(read.getRemainingRange().partitionId())
+                        .filter(_ -> !read.isFinished())
+                        .map(owner -> fetcher.fetchDeltas(owner, read.getRemainingRange()))
+                        .orElse(CompletableFuture.completedFuture(true)))
+            .thenAcceptAsync(
+                hasAnswered -> {
+                  if (!hasAnswered) {
+                    pollOwner(read);
+                  }
                 },
                 context.loop());
   }

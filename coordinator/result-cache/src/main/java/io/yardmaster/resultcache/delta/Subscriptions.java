@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -122,10 +123,34 @@ final class Subscriptions {
    * an upsert also needs the key, the delete marker and the sequence value.
    */
   IntPredicate findNeededColumns(long partitionId) {
+    return createColumnTest(addKeyColumns(partitionId, findSubscribedColumnIds(partitionId)));
+  }
+
+  /**
+   * Returns the ids of the columns that the peer at {@code address} needs, or null for all. The
+   * owner of the deltas, and a peer whose lease has not arrived, need those of all subscribers.
+   */
+  @Nullable IntSet findPeerColumnIds(long partitionId, String address) {
+    IntSet allColumnIds = findSubscribedColumnIds(partitionId);
+    Lease lease = leasesByPeer.getOrDefault(address, Map.of()).get(partitionId);
+    boolean isNarrow =
+        allColumnIds != null
+            && lease != null
+            && !context.findRemoteOwner(partitionId).equals(Optional.of(address));
+    return addKeyColumns(
+        partitionId,
+        isNarrow ? new IntOpenHashSet(requireNonNull(requireNonNull(lease).columnIds())) : allColumnIds);
+  }
+
+  /** {@code columnIds} is null for all columns. */
+  static IntPredicate createColumnTest(@Nullable IntSet columnIds) {
+    return columnIds == null ? _ -> true : columnIds::contains;
+  }
+
+  private @Nullable IntSet addKeyColumns(long partitionId, @Nullable IntSet columnIds) {
     Table table = context.findTable(partitionId);
-    IntSet columnIds = findSubscribedColumnIds(partitionId);
     if (table == null || columnIds == null) {
-      return _ -> true;
+      return null;
     }
     TableDefinition definition = table.definition();
     if (definition.getKeyModel() != KeyModel.DUPLICATE) {
@@ -137,7 +162,7 @@ final class Subscriptions {
     if (definition.hasSequenceColumnId()) {
       columnIds.add(definition.getSequenceColumnId());
     }
-    return columnIds::contains;
+    return columnIds;
   }
 
   private @Nullable IntSet findSubscribedColumnIds(long partitionId) {
