@@ -1,5 +1,8 @@
 package io.yardmaster.cluster;
 
+import com.google.common.collect.Iterables;
+import io.yardmaster.cluster.ownership.OwnerCandidates;
+import io.yardmaster.cluster.ownership.OwnerExchange;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.ScannedRows;
@@ -33,6 +36,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private record View(
       ClusterStatus status,
       List<CoordinatorStatus> liveCoordinators,
+      List<CoordinatorStatus> ownerCandidates,
       long epoch,
       long expiryNanos) {}
 
@@ -46,6 +50,8 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final Topology topology;
   private final NodeProber prober;
   private final Set<String> failedPeerAddresses = ConcurrentHashMap.newKeySet();
+  private final OwnerExchange ownerExchange = new OwnerExchange();
+  private final OwnerCandidates ownerCandidates = new OwnerCandidates();
   private volatile View view;
 
   private volatile String alert = "";
@@ -80,12 +86,22 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
         new View(
             ClusterStatus.getDefaultInstance(),
             List.of(ownStatus),
+            List.of(ownStatus),
             /* epoch= */ 0,
             loop.nanoTime());
   }
 
   public void start() {
     loop.execute(this::sendHeartbeat);
+  }
+
+  /** Returns this coordinator and the other {@link OwnerCandidates}, ordered by RPC address. */
+  public List<CoordinatorStatus> getOwnerCandidates() {
+    return view.ownerCandidates();
+  }
+
+  public OwnerExchange getOwnerExchange() {
+    return ownerExchange;
   }
 
   @Override
@@ -153,6 +169,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     if (metadata.getImage().supports(Feature.SUSPENDED_OWNERS)) {
       request.addAllFailedPeerAddresses(failedAddresses);
     }
+    if (metadata.getImage().supports(Feature.SUSPENDED_OWNERS)) {
+      ownerExchange.fillHeartbeat(request);
+    }
     long epoch = metadata.getImage().epoch();
     digester.pollDigest().ifPresent(request::setDigest);
     channel
@@ -177,19 +196,23 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     digester
         .findDivergence(status.getCoordinatorsList(), journal.getMembership().voters())
         .ifPresent(journal::stopDivergedMember);
-    Map<String, CoordinatorStatus> liveCoordinators =
-        new TreeMap<>(Map.of(ownStatus.getRpcAddress(), ownStatus));
-    for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
-      if (coordinator.getAlive() && coordinator.getServing()) {
-        liveCoordinators.put(coordinator.getRpcAddress(), coordinator);
-      }
-    }
+    List<CoordinatorStatus> members = status.getCoordinatorsList();
     view =
         new View(
             status,
-            List.copyOf(liveCoordinators.values()),
+            addOwnStatus(
+                Iterables.filter(members, member -> member.getAlive() && member.getServing())),
+            addOwnStatus(ownerCandidates.updateCandidates(members, loop.nanoTime())),
             epoch,
             loop.nanoTime() + MAX_STATUS_AGE.toNanos());
     prober.updateStatus(status);
+    ownerExchange.updatePlan(status);
+  }
+
+  private List<CoordinatorStatus> addOwnStatus(Iterable<CoordinatorStatus> coordinators) {
+    Map<String, CoordinatorStatus> statuses =
+        new TreeMap<>(Map.of(ownStatus.getRpcAddress(), ownStatus));
+    coordinators.forEach(coordinator -> statuses.put(coordinator.getRpcAddress(), coordinator));
+    return List.copyOf(statuses.values());
   }
 }

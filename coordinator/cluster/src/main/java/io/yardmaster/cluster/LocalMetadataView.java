@@ -51,6 +51,11 @@ public record LocalMetadataView(
   }
 
   @Override
+  public Optional<MetadataImage> findImageWithCatalogOf(long journalIndex) {
+    return stateMachine.getCatalogHistory().findImage(journalIndex);
+  }
+
+  @Override
   public Optional<LabelStatus> findLabel(long databaseId, String label) {
     return getTransactionStore().findLabel(databaseId, label);
   }

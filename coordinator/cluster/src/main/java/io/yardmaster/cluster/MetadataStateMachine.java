@@ -46,6 +46,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   private final UndoLoggingStore store;
   private final ChangeFeed changes = new ChangeFeed();
+  private final CatalogHistory catalogHistory = new CatalogHistory();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile MetadataImage sampledImage = MetadataImage.EMPTY;
@@ -94,6 +95,10 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
    */
   public long getMaxLevelOneIndex() {
     return maxLevelOneIndex;
+  }
+
+  CatalogHistory getCatalogHistory() {
+    return catalogHistory;
   }
 
   ColumnHistory getColumnHistory() {
@@ -190,6 +195,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
     if (image.featureLevel() == FeatureLevel.LOWEST) {
       maxLevelOneIndex = newImage.journalIndex();
     }
+    catalogHistory.addImage(newImage);
     image = newImage;
     waiters.removeIf(waiter -> waiter.completeIfSatisfied(newImage));
   }

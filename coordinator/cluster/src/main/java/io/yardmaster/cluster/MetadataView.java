@@ -37,6 +37,14 @@ public interface MetadataView {
   CompletableFuture<MetadataImage> awaitImage(Predicate<MetadataImage> condition, Duration timeout);
 
   /**
+   * Returns the newest image, at or after {@code journalIndex}, that has the catalog and the
+   * accounts of that index. It is empty if the local image is older, or they changed long ago.
+   */
+  default Optional<MetadataImage> findImageWithCatalogOf(long journalIndex) {
+    return Optional.of(getImage()).filter(image -> image.journalIndex() == journalIndex);
+  }
+
+  /**
    * Looks a label up in the local index, which may lag like {@link #getImage}. A miss is normally
    * answered by a Bloom filter; a hit on an old label can read the disk.
    */

@@ -53,6 +53,7 @@ final class PeerWatchdog {
   private final AtomicLong nextCallNumber = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
   private volatile boolean healthy = true;
+  private volatile long lastReplyNanos;
 
   /** The connection that broke under a call, until it has carried {@link #PADDED_PROBE}. */
   private final AtomicReference<@Nullable PeerTrafficClass> brokenConnection =
@@ -65,6 +66,7 @@ final class PeerWatchdog {
     this.client = client;
     this.loop = loop;
     this.address = address;
+    lastReplyNanos = loop.nanoTime() - PROBE_TIMEOUT.toNanos();
   }
 
   /** Returns false from a failed probe until one succeeds, and keeps probes going meanwhile. */
@@ -84,8 +86,9 @@ final class PeerWatchdog {
     return watched.whenComplete(
         (_, failure) -> {
           pendingCalls.remove(callNumber);
-          if (failure != null
-              && Throwables.getRootCause(failure) instanceof RpcException cause
+          if (failure == null) {
+            lastReplyNanos = loop.nanoTime();
+          } else if (Throwables.getRootCause(failure) instanceof RpcException cause
               && cause.getReason() == RpcException.Reason.CONNECTION_LOST) {
             brokenConnection.set(trafficClass);
             scheduleCheck();
@@ -115,12 +118,28 @@ final class PeerWatchdog {
                 finishCheck(failure == null);
               });
     } else if (!healthy || pendingCalls.lowerKey(firstLaterNumber) != null) {
+      long startNanos = loop.nanoTime();
       client
           .call(address, PROBE, Probe.getDefaultInstance(), PROBE_TIMEOUT)
-          .whenComplete((_, failure) -> finishCheck(failure == null));
+          .whenComplete(
+              (_, failure) ->
+                  finishCheck(failure == null || (healthy && isOnlyLate(failure, startNanos))));
     } else {
       finishCheck(/* peerHealthy= */ true);
     }
+  }
+
+  /**
+   * Returns whether a probe has timed out while the peer answered other calls, or while this
+   * process was stalled itself. Moving the tables of a busy peer would only add to the work of
+   * both.
+   */
+  private boolean isOnlyLate(Throwable failure, long startNanos) {
+    long timeoutNanos = PROBE_TIMEOUT.toNanos();
+    return Throwables.getRootCause(failure) instanceof RpcException cause
+        && cause.getReason() == RpcException.Reason.TIMEOUT
+        && (lastReplyNanos - startNanos > timeoutNanos / 2
+            || loop.nanoTime() - startNanos > timeoutNanos + CHECK_INTERVAL.toNanos());
   }
 
   private void finishCheck(boolean peerHealthy) {

@@ -13,10 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerWatchdogTest implements PeerClient, EventLoop {
   private final List<Runnable> timers = new ArrayList<>();
   private int maxPacketBytes = 1_400;
+  private CompletableFuture<Object> probeReply = CompletableFuture.completedFuture(null);
+  private long nowMillis;
 
   @Test
   void avoidsPeerUntilBrokenConnectionCarriesLargeMessages() {
@@ -36,6 +40,29 @@ class PeerWatchdogTest implements PeerClient, EventLoop {
     assertThat(watchdog.checkHealth()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10, 700, false", // The peer paused just after the probe was sent.
+    "600, 700, true", // It is busy.
+    "10, 1500, true" // This process was paused.
+  })
+  void failsAProbeOnlyIfThePeerWasSilent(long replyMillis, long timeoutMillis, boolean isHealthy) {
+    PeerWatchdog watchdog = new PeerWatchdog(this, this, "peer:1", _ -> {});
+    probeReply = new CompletableFuture<>();
+    CompletableFuture<Object> otherReply = new CompletableFuture<>();
+    var lateCall = watchdog.watchCall(new CompletableFuture<>(), PeerTrafficClass.FORWARD);
+    var _ = watchdog.watchCall(otherReply, PeerTrafficClass.FORWARD);
+    runTimers();
+
+    nowMillis = replyMillis;
+    otherReply.complete(null);
+    nowMillis = timeoutMillis;
+    probeReply.completeExceptionally(new RpcException(RpcException.Reason.TIMEOUT, "No reply"));
+
+    assertThat(watchdog.checkHealth()).isEqualTo(isHealthy);
+    assertThat(lateCall.isDone()).isEqualTo(!isHealthy);
+  }
+
   private void runTimers() {
     List<Runnable> dueTimers = List.copyOf(timers);
     timers.clear();
@@ -51,7 +78,7 @@ class PeerWatchdogTest implements PeerClient, EventLoop {
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return request.getSerializedSize() > maxPacketBytes
         ? createFailure(RpcException.Reason.TIMEOUT)
-        : CompletableFuture.completedFuture(null);
+        : probeReply.thenApply(_ -> null);
   }
 
   @Override
@@ -67,7 +94,7 @@ class PeerWatchdogTest implements PeerClient, EventLoop {
 
   @Override
   public long nanoTime() {
-    return 0;
+    return nowMillis * 1_000_000;
   }
 
   @Override

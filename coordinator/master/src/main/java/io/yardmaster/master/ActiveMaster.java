@@ -27,6 +27,7 @@ import io.yardmaster.master.heat.HeatMonitor;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.member.OwnerMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.PlacementScanner;
 import io.yardmaster.master.repair.RepairScheduler;
@@ -53,6 +54,7 @@ final class ActiveMaster implements MemberService {
   private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final CoordinatorMonitor coordinators;
+  private final OwnerMonitor owners;
   private final CompactionMonitor compaction;
   private final HeatMonitor heatMonitor;
   private final RepairScheduler repairs;
@@ -66,6 +68,7 @@ final class ActiveMaster implements MemberService {
     this.masterContext = masterContext;
     nodes = new NodeMonitor(masterContext);
     coordinators = new CoordinatorMonitor(masterContext, nodes);
+    owners = new OwnerMonitor(masterContext, coordinators);
     compaction = new CompactionMonitor(masterContext, nodes);
     heatMonitor = new HeatMonitor(masterContext, compaction);
     ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes, heatMonitor);
@@ -96,6 +99,7 @@ final class ActiveMaster implements MemberService {
     transactions.start();
     commands.start();
     coordinators.start();
+    owners.start();
     compaction.start();
     heatMonitor.start(heatBalancer::startRound);
     new PlacementScanner(masterContext, nodes, placer, repairs, heatMonitor).start();
@@ -152,7 +156,8 @@ final class ActiveMaster implements MemberService {
 
   @Override
   public void recordHeartbeat(CoordinatorStatus status, CompletableFuture<ClusterStatus> reply) {
-    coordinators.recordHeartbeat(status.toBuilder().clearScans().build());
+    coordinators.recordHeartbeat(
+        status.toBuilder().clearScans().clearWorkCosts().clearOwnerPlan().build());
     heatMonitor.recordScans(status.getScansList());
     ClusterStatus.Builder cluster =
         ClusterStatus.newBuilder()
@@ -164,6 +169,7 @@ final class ActiveMaster implements MemberService {
     if (masterContext.getImage().supports(Feature.PARTITION_HEAT)) {
       cluster.setHeat(heatBalancer.getStatus()).addAllLastMoves(repairs.listLastMoves());
     }
+    owners.recordHeartbeat(status, cluster);
     reply.complete(cluster.build());
   }
 

@@ -137,7 +137,11 @@ public final class Master implements LeadershipListener {
             peerHealth,
             topology,
             new RendezvousOwnership(
-                ownAddress, heartbeat::getLiveCoordinators, peerHealth::checkHealth, loop),
+                ownAddress,
+                heartbeat::getOwnerCandidates,
+                peerHealth::checkHealth,
+                loop,
+                heartbeat.getOwnerExchange()),
             environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
     master.updateReplicaIndex();

@@ -12,6 +12,18 @@ public interface QueryExecutor {
    */
   QueryResult execute(LogicalPlan plan, MetadataImage image, QueryOptions options);
 
+  /**
+   * Like {@link #execute}, but the query may run on another coordinator, and at a later image with
+   * the same catalog and accounts. So it must be the statement's only read.
+   *
+   * @param needsProfile whether {@link QueryResult#describeExecution} must be complete even if the
+   *     query is fast
+   */
+  default QueryResult executeOnOwner(
+      LogicalPlan plan, MetadataImage image, QueryOptions options, boolean needsProfile) {
+    return execute(plan, image, options);
+  }
+
   /** Returns the distributed plan as lines of text, without running it. */
   List<String> explain(LogicalPlan plan, MetadataImage image);
 }

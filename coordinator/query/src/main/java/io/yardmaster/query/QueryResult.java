@@ -30,6 +30,9 @@ public interface QueryResult extends AutoCloseable {
   /** Returns how long the query has waited for admission. */
   Duration getQueueTime();
 
+  /** Returns about how long the query has computed on this coordinator. */
+  Duration getComputeTime();
+
   /** Cancels unfinished fragments and releases the query's memory. Idempotent. */
   @Override
   void close();

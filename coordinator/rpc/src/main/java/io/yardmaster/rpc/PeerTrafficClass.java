@@ -12,6 +12,8 @@ public enum PeerTrafficClass {
   FORWARD(IoThread.INGEST, IoThread.INGEST),
   /** Larger loads, whose copying would hold up the small ones and the event loop of loads. */
   BULK_FORWARD(IoThread.SHARED, IoThread.SHARED),
+  /** Queries, to the coordinator that owns their cache entries. */
+  QUERY(IoThread.SHARED, IoThread.SHARED),
   /** Other small requests. */
   CONTROL(IoThread.SHARED, IoThread.SHARED),
   /** Large requests or replies, such as snapshot files. */

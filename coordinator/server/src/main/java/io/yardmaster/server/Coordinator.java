@@ -32,6 +32,7 @@ import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.query.resource.PublishLatencyListener;
+import io.yardmaster.query.routing.RoutingQueryExecutor;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.disk.DiskContext;
 import io.yardmaster.resultcache.disk.DiskSettings;
@@ -92,7 +93,8 @@ public final class Coordinator implements AutoCloseable {
                   ReplicaCheck.INTERVAL,
                   ResultCache.VERIFIED_ROWS_PER_SECOND,
                   ResultCache.MAX_LAG,
-                  KeyedViewStore.MIN_ROW_COUNT),
+                  KeyedViewStore.MIN_ROW_COUNT,
+                  RoutingQueryExecutor.MIN_ROW_COUNT),
               DiskSettings.ALL,
               QuerySettings.ALL)
           .flatMap(List::stream)
@@ -232,7 +234,14 @@ public final class Coordinator implements AutoCloseable {
             new QueryTableScanner(executor));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
-        new SessionManager(cluster, admission, authenticator, parser, planner, executor, loads);
+        new SessionManager(
+            cluster,
+            admission,
+            authenticator,
+            parser,
+            planner,
+            new RoutingQueryExecutor(cluster, admission, executor),
+            loads);
 
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);

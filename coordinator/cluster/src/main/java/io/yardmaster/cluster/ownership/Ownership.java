@@ -21,9 +21,19 @@ public interface Ownership {
 
   /**
    * Returns the peer that computes the deltas of a partition's tablets for all coordinators, or
-   * null for this coordinator.
+   * null for this coordinator. A failed probe does not change it, because a new owner has to fill
+   * its key index, which takes longer than most pauses.
    */
   @Nullable String findDeltaOwner(long tableId, long partitionId);
+
+  /**
+   * Returns the one or two coordinators, which may include this one, that run the cached queries of
+   * {@code key} and so hold their entries. None has failed a probe.
+   */
+  List<String> listQueryOwners(WorkKey key);
+
+  /** Counts a query that has run here as an owner's work. */
+  void recordQuery(WorkKey key, long cpuNanos);
 
   /** Returns the peers that may hold a copy of a cache entry. */
   List<String> listEntryOwners();

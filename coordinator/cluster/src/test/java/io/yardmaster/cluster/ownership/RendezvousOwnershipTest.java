@@ -77,7 +77,7 @@ class RendezvousOwnershipTest {
   }
 
   @Test
-  void takesWorkOfUnhealthyOwner() {
+  void takesLoadsOfUnhealthyOwnerButNotItsKeyIndex() {
     String owner = computeLevel3Owner(TABLE_ID);
     List<String> others = addresses.stream().filter(address -> !address.equals(owner)).toList();
     Ownership ownership = createOwnership(others.getFirst());
@@ -85,7 +85,7 @@ class RendezvousOwnershipTest {
     unhealthyAddresses.add(owner);
 
     assertThat(ownership.routeLoad(TABLE_ID, 1_000, MAX_GROUP_BYTES)).isNull();
-    assertThat(ownership.findDeltaOwner(TABLE_ID, 8)).isNull();
+    assertThat(ownership.findDeltaOwner(TABLE_ID, 8)).isEqualTo(owner);
     assertThat(ownership.listEntryOwners()).isEqualTo(others.subList(1, others.size()));
   }
 

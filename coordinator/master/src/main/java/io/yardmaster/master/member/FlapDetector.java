@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the coordinators that fail and pass their peers' probes in turn. Each change moves their
@@ -44,11 +45,22 @@ final class FlapDetector {
             .toList();
     if (reporters.stream().filter(reporterAddress::equals).count() < MIN_FAILURES_OF_ONE_PEER
         || reporters.stream().distinct().count() < MIN_PEER_COUNT
+        || 2 * countUnrelatedFailures(address, nanoTime) >= reporters.size()
         || suspensionEndNanosByAddress.size() >= Math.max(1, memberCount / 3)) {
       return false;
     }
     suspensionEndNanosByAddress.put(address, nanoTime + SUSPENSION.toNanos());
     return true;
+  }
+
+  /** While the others also fail each other's probes, they are no better owners. */
+  private long countUnrelatedFailures(String address, long nanoTime) {
+    return failures.stream()
+        .filter(
+            failure ->
+                Stream.of(failure.address(), failure.reporterAddress())
+                    .noneMatch(member -> member.equals(address) || isSuspended(member, nanoTime)))
+        .count();
   }
 
   boolean isSuspended(String address, long nanoTime) {

@@ -2,6 +2,7 @@ package io.yardmaster.master.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,17 @@ class FlapDetectorTest {
 
     assertThat(isSuspended("paused", /* second= */ 31)).isFalse();
     assertThat(isSuspended("healthy", /* second= */ 31)).isFalse();
+  }
+
+  @Test
+  void suspendsNobodyWhileAllAreOverloaded() {
+    for (int round = 0; round < 3; round++) {
+      recordFailures("a", round, "b", "c");
+      recordFailures("b", round, "a", "c");
+      recordFailures("c", round, "a", "b");
+    }
+
+    assertThat(List.of("a", "b", "c")).noneMatch(address -> isSuspended(address, /* second= */ 3));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.yardmaster.query.execution;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -34,6 +35,7 @@ import io.yardmaster.query.keyed.KeyedSubplans;
 import io.yardmaster.query.lookup.IndexPlanner;
 import io.yardmaster.query.lookup.LookUpHistory;
 import io.yardmaster.query.lookup.LookUpPlanner;
+import io.yardmaster.query.lookup.TabletKeyLists;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanCost;
@@ -183,13 +185,43 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             IndexPlanner.describeSeeks(plan, image, services.pruner())));
   }
 
+  /**
+   * Returns whether a plan that is not heavy would have entries over the table with {@code
+   * tableId}, which advance with its loads.
+   */
+  public boolean canMaintainPlan(LogicalPlan plan, MetadataImage image, long tableId) {
+    if (services.resultCache() == null) {
+      return false;
+    }
+    SizeFeedback feedback = new SizeFeedback();
+    feedback.allowViewJoins();
+    PhysicalPlan physicalPlan =
+        services.createPhysicalPlan(plan, image, feedback, /* usesCache= */ true);
+    return Iterables.any(
+            Traverser.forTree(PhysicalPlan::getInputs).depthFirstPreOrder(physicalPlan),
+            node -> node instanceof PhysicalPlan.Gather gather && canMaintainStage(gather, tableId))
+        || new KeyedSubplans(services.resultCache(), image, services.pruner()).hasView(plan);
+  }
+
+  /** A list of keys is answered by seeks. */
+  private static boolean canMaintainStage(PhysicalPlan.Gather gather, long tableId) {
+    FragmentTemplate template = createTemplate(gather);
+    return Iterables.any(template.getPartitions(), scan -> scan.partition().tableId() == tableId)
+        && TabletKeyLists.find(template) == null
+        && CacheMode.selectMode(template, null, /* isCacheEnabled= */ true, /* isHeavy= */ false)
+            instanceof CacheMode.Incremental;
+  }
+
+  private static FragmentTemplate createTemplate(PhysicalPlan.Gather gather) {
+    return new FragmentTemplate(
+        gather.input(),
+        PhysicalPlan.Broadcast::createEmptyRows,
+        PhysicalPlan.TableScan::partitions);
+  }
+
   private String describeCacheMode(
       PhysicalPlan.Gather gather, boolean isHeavy, boolean isDimension) {
-    FragmentTemplate template =
-        new FragmentTemplate(
-            gather.input(),
-            PhysicalPlan.Broadcast::createEmptyRows,
-            PhysicalPlan.TableScan::partitions);
+    FragmentTemplate template = createTemplate(gather);
     return CacheMode.selectMode(template, null, services.resultCache() != null, isHeavy)
         .explainMode(template, services.refreshHistory(), /* readsAllGroups= */ !isDimension);
   }

@@ -138,6 +138,11 @@ final class RunningQuery implements QueryResult {
   }
 
   @Override
+  public Duration getComputeTime() {
+    return Duration.ofNanos(control.getComputeNanos());
+  }
+
+  @Override
   public void close() {
     control.cancel();
     if (attempt != null) {

@@ -66,6 +66,19 @@ public final class KeyedSubplans implements AutoCloseable {
     }
   }
 
+  /** Returns whether a keyed view can answer a subplan of {@code plan}. */
+  public boolean hasView(LogicalPlan plan) {
+    List<KeyedQuery> queries = new ArrayList<>();
+    var _ =
+        rewritePlan(
+            plan,
+            (node, query) -> {
+              queries.add(query);
+              return node;
+            });
+    return !queries.isEmpty();
+  }
+
   /** Returns the lines of EXPLAIN about the keyed subplans of {@code plan}. */
   public List<String> explainPlan(LogicalPlan plan) {
     var _ =

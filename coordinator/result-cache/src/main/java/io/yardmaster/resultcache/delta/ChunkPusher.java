@@ -1,9 +1,5 @@
 package io.yardmaster.resultcache.delta;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.cluster.WrittenChunk;
@@ -12,7 +8,11 @@ import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
 import io.yardmaster.resultcache.proto.PushRequest;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;

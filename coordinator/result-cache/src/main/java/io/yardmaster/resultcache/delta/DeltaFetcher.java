@@ -96,7 +96,9 @@ final class DeltaFetcher {
             .setToVersion(missing.toVersion())
             .addAllColumns(missing.columns())
             .setSubscriberAddress(
-                context.getImage().supports(Feature.SUBSCRIBED_COLUMNS) ? context.getOwnAddress() : "")
+                context.getImage().supports(Feature.SUBSCRIBED_COLUMNS)
+                    ? context.getOwnAddress()
+                    : "")
             .build();
     return context
         .cluster()
@@ -145,7 +147,8 @@ final class DeltaFetcher {
             image -> image.getPartition(range.partitionId()).visibleVersion() >= range.toVersion(),
             CATCH_UP_TIMEOUT)
         .thenComposeAsync(_ -> collectDeltas(range), context.loop())
-        .thenComposeAsync(deltas -> encodeReply(request.getSubscriberAddress(), range, deltas), context.loop());
+        .thenComposeAsync(
+            deltas -> encodeReply(request.getSubscriberAddress(), range, deltas), context.loop());
   }
 
   private CompletableFuture<List<StoredDelta>> collectDeltas(DeltaRange range) {
@@ -158,7 +161,8 @@ final class DeltaFetcher {
   private CompletableFuture<FetchDeltasReply> encodeReply(
       String subscriberAddress, DeltaRange range, List<StoredDelta> deltas) {
     IntPredicate isNeeded =
-        Subscriptions.createColumnTest(subscriptions.findPeerColumnIds(range.partitionId(), subscriberAddress))
+        Subscriptions.createColumnTest(
+                subscriptions.findPeerColumnIds(range.partitionId(), subscriberAddress))
             .or(columnId -> ColumnRows.findColumn(range.columns(), columnId) >= 0);
     long byteCount =
         Math.min(FULL_REPLY_BYTES, deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum());

@@ -177,11 +177,12 @@ public final class DeltaStore implements DeltaSource {
   }
 
   /**
-   * Asks the owner again until it answers. One that was only paused has the deltas from its key index
-   * long before this coordinator has read them from the nodes.
+   * Asks the owner again until it answers. One that was only paused has the deltas from its key
+   * index long before this coordinator has read them from the nodes.
    */
   private void pollOwner(PendingRead read) {
-    if (read.isFinished() || context.findRemoteOwner(read.getRemainingRange().partitionId()).isEmpty()) {
+    if (read.isFinished()
+        || context.findRemoteOwner(read.getRemainingRange().partitionId()).isEmpty()) {
       return;
     }
     var _ =

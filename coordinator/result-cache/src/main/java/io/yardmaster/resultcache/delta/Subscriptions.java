@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.delta;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -139,7 +140,9 @@ final class Subscriptions {
             && !context.findRemoteOwner(partitionId).equals(Optional.of(address));
     return addKeyColumns(
         partitionId,
-        isNarrow ? new IntOpenHashSet(requireNonNull(requireNonNull(lease).columnIds())) : allColumnIds);
+        isNarrow
+            ? new IntOpenHashSet(requireNonNull(requireNonNull(lease).columnIds()))
+            : allColumnIds);
   }
 
   /** {@code columnIds} is null for all columns. */

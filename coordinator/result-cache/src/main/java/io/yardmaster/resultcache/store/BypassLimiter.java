@@ -1,8 +1,9 @@
 package io.yardmaster.resultcache.store;
 
 import io.yardmaster.admission.Admission;
-import java.time.Duration;
 import io.yardmaster.admission.ResourceGroup;
+import java.time.Duration;
+
 /**
  * Bounds the scans that queries send instead of waiting for an entry that is being built or lags,
  * over all entries together. Such scans slow the builds and the reads of replaced rows, so without

@@ -224,7 +224,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
             resolverExecutor,
             switch (trafficClass) {
               case BULK, FORWARD, BULK_FORWARD -> LONG_DELIVERY_TIMEOUT;
-              case ELECTION, REPLICATION, COMMIT, CONTROL -> SHORT_DELIVERY_TIMEOUT;
+              case ELECTION, REPLICATION, COMMIT, QUERY, CONTROL -> SHORT_DELIVERY_TIMEOUT;
             }),
         new PeerProtocol(credentials, trafficClass),
         maxQueuedBytes);

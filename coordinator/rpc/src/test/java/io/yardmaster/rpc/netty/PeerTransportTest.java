@@ -100,7 +100,7 @@ class PeerTransportTest extends TransportFixture {
               case ELECTION, REPLICATION -> "rpc-raft";
               case COMMIT -> "master";
               case FORWARD -> "ingest";
-              case BULK_FORWARD, CONTROL, BULK -> "rpc-io";
+              case BULK_FORWARD, QUERY, CONTROL, BULK -> "rpc-io";
             });
   }
 

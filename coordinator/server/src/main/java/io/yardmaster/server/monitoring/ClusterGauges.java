@@ -45,6 +45,14 @@ record ClusterGauges(ClusterContext cluster) {
         "Mean load of the live storage nodes",
         () -> summarizeNodeLoads().getAverage());
     addStatusGauge(
+        "owned.cores",
+        "Measured work of the tables and cached queries that this coordinator owns",
+        () -> cluster.health().getStatus().getOwnedCores());
+    addStatusGauge(
+        "owner.assignments",
+        "Tables and groups of queries whose owners the master has assigned",
+        () -> cluster.health().getStatus().getOwnerPlan().getAssignmentsCount());
+    addStatusGauge(
         "oldest.unpublished.seconds",
         "Age of the oldest committed transaction that is not visible",
         this::computeOldestUnpublishedSeconds);

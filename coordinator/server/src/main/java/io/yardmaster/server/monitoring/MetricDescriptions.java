@@ -70,6 +70,14 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.query.scan.hedges" -> "Scans sent to other replicas because they were slow";
       case "yardmaster.query.restarts" ->
           "Queries started again, with another plan or without a node";
+      case "yardmaster.query.routing.answers" ->
+          "Time of this coordinator's queries on the owner that answered them, by that owner";
+      case "yardmaster.query.routing.retries" ->
+          "Queries that also went to another coordinator, by what their owner's reply was";
+      case "yardmaster.query.routing.running" -> "Queries that run here as their owner";
+      case "yardmaster.query.routing.served" -> "Queries that this coordinator ran for its peers";
+      case "yardmaster.query.result_cache.bypasses" ->
+          "Requests to scan instead of waiting for a cache entry that is being built or lags";
       case "yardmaster.query.result_cache.requests" ->
           "Partitions taken from the result cache (hit) or scanned (miss)";
       case "yardmaster.query.result_cache.keyed_bytes" ->

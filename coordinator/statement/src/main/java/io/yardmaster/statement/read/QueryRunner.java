@@ -112,13 +112,32 @@ public final class QueryRunner {
 
   /** Starts {@code plan} under the statement's snapshot, deadline and cancellation. */
   public QueryResult openResult(StatementContext context, QueryPlan plan) {
-    QueryOptions options =
-        new QueryOptions(
-            context.getIdentity().user(),
-            context.getRemainingTime(),
-            context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE),
-            context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
-    QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
+    return registerResult(
+        context,
+        plan,
+        executor.execute(plan.root(), context.getImageWithoutBarrier(), createOptions(context)));
+  }
+
+  /** Starts the only query of a statement, which may therefore read a later snapshot. */
+  private QueryResult openSoleResult(
+      StatementContext context, QueryPlan plan, boolean needsProfile) {
+    return registerResult(
+        context,
+        plan,
+        executor.executeOnOwner(
+            plan.root(), context.getImageWithoutBarrier(), createOptions(context), needsProfile));
+  }
+
+  private static QueryOptions createOptions(StatementContext context) {
+    return new QueryOptions(
+        context.getIdentity().user(),
+        context.getRemainingTime(),
+        context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE),
+        context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
+  }
+
+  private static QueryResult registerResult(
+      StatementContext context, QueryPlan plan, QueryResult result) {
     // A statement may run a query for each partition, and must not retain the closed ones.
     WeakReference<QueryResult> reference = new WeakReference<>(result);
     context.runOnCancellation(
@@ -128,7 +147,7 @@ public final class QueryRunner {
   }
 
   public StatementResult sendResult(StatementContext context, QueryPlan plan, ResultSink sink) {
-    try (QueryResult result = openResult(context, plan)) {
+    try (QueryResult result = openSoleResult(context, plan, /* needsProfile= */ false)) {
       Batch batch = result.nextBatch(); // First, so that most failures precede the column header.
       sink.acceptColumns(plan.columns());
       long rowCount = 0;
@@ -182,7 +201,7 @@ public final class QueryRunner {
   }
 
   private List<String> analyzePlan(StatementContext context, QueryPlan plan) {
-    try (QueryResult result = openResult(context, plan)) {
+    try (QueryResult result = openSoleResult(context, plan, /* needsProfile= */ true)) {
       while (result.nextBatch() != null) {
         // Only the statistics are needed.
       }

@@ -33,11 +33,12 @@ final class AnswerComparer implements AutoCloseable {
     final LongAdder maintainedSamples = new LongAdder();
     final LongAdder prunedSamples = new LongAdder();
     final LongAdder keyedSamples = new LongAdder();
+    final LongAdder routedSamples = new LongAdder();
     final Set<Integer> answerHashes = ConcurrentHashMap.newKeySet();
 
     @Override
     public String toString() {
-      return "comparisons=%s nonEmpty=%s distinctAnswers=%d samples=%s maintained=%s pruned=%s keyed=%s"
+      return "comparisons=%s nonEmpty=%s distinctAnswers=%d samples=%s maintained=%s pruned=%s keyed=%s routed=%s"
           .formatted(
               comparisons,
               nonEmptyComparisons,
@@ -45,7 +46,8 @@ final class AnswerComparer implements AutoCloseable {
               samples,
               maintainedSamples,
               prunedSamples,
-              keyedSamples);
+              keyedSamples,
+              routedSamples);
     }
   }
 
@@ -99,6 +101,7 @@ final class AnswerComparer implements AutoCloseable {
     String plan = String.join("\n", readRows(session, "EXPLAIN ANALYZE " + sql));
     counters.samples.increment();
     counters.keyedSamples.add(plan.contains("source=maintained") ? 1 : 0);
+    counters.routedSamples.add(plan.contains("Routed owner=") ? 1 : 0);
     counters.prunedSamples.add(plan.contains("prunedPartitions=") ? 1 : 0);
     if (plan.contains("maintainedPartitions=") && !OTHER_SOURCE.matcher(plan).find()) {
       counters.maintainedSamples.increment();

@@ -8,6 +8,7 @@ import io.yardmaster.acceptance.cache.TableWriter.Ddl;
 import io.yardmaster.cli.Main;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.query.routing.RoutingQueryExecutor;
 import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
@@ -20,6 +21,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Cached answers equal scanned ones (S13). Each round writes several versions to every table, and
@@ -32,7 +35,9 @@ class CacheDifferentialTest {
   /** Their answers are compared too, but a cold cache says nothing about the coverage. */
   private static final int WARM_UP_QUERY_COUNT = 900;
 
-  /** A fault lasts for the writes of one round. */
+  private static final int FAULT_QUERY_COUNT = 60;
+
+  /** A fault lasts for the writes of one round, and for comparisons between them. */
   private enum Fault {
     KILL_MASTER,
     PAUSE_FOLLOWER,
@@ -70,6 +75,20 @@ class CacheDifferentialTest {
         TestCluster.builder().putCoordinatorSetting(KeyedViewStore.MIN_ROW_COUNT.name(), "0"));
     runRounds(
         new Schedule(Panel.Kind.KEYED, 4, Integer.getInteger("yardmaster.roundCount", 8), 240, 4));
+  }
+
+  /** The comparisons also run while an owner is dead or paused, and after it has returned. */
+  @ParameterizedTest
+  @EnumSource(names = {"SINGLE_TABLE", "KEYED"})
+  void routedAnswersEqualScans(Panel.Kind panelKind) throws IOException {
+    startCluster(
+        TestCluster.builder()
+            .putCoordinatorSetting(KeyedViewStore.MIN_ROW_COUNT.name(), "0")
+            .putCoordinatorSetting(RoutingQueryExecutor.MIN_ROW_COUNT.name(), "0"));
+
+    runRounds(new Schedule(panelKind, 4, Integer.getInteger("yardmaster.roundCount", 6), 180, 3));
+
+    assertThat(counters.routedSamples.sum()).isGreaterThan(counters.samples.sum() / 5);
   }
 
   @Test
@@ -171,6 +190,9 @@ class CacheDifferentialTest {
       case PAUSE_MASTER, PAUSE_FOLLOWER, PAUSE_NODE -> cluster.getProcess(target).pause();
     }
     var _ = cluster.waitForMaster();
+    workload.writeTables(listCoordinatorsExcept(target));
+    workload.compareAnswers(
+        listCoordinatorsExcept(target), FAULT_QUERY_COUNT, new AnswerComparer.Counters());
     workload.writeTables(listCoordinatorsExcept(target));
     if (cluster.getProcess(target).isRunning()) {
       cluster.getProcess(target).resume();

@@ -110,6 +110,11 @@ final class GeneratedWorkload {
    * comes from an entry that has advanced over the last writes.
    */
   void compareAnswers(int queryCount, AnswerComparer.Counters counters) {
+    compareAnswers(coordinators, queryCount, counters);
+  }
+
+  void compareAnswers(
+      List<Member> runningCoordinators, int queryCount, AnswerComparer.Counters counters) {
     List<String> queries = new ArrayList<>();
     Map<Panel, String> firstQueries = new LinkedHashMap<>();
     while (queries.size() < queryCount) {
@@ -118,7 +123,8 @@ final class GeneratedWorkload {
       firstQueries.putIfAbsent(panel, queries.getLast());
     }
     runComparer(
-        coordinators.getFirst(),
+        runningCoordinators,
+        runningCoordinators.getFirst(),
         "UTC",
         counters,
         comparer -> firstQueries.values().forEach(comparer::sampleSources));
@@ -126,11 +132,12 @@ final class GeneratedWorkload {
     List<Runnable> tasks = new ArrayList<>();
     for (List<String> threadQueries :
         Lists.partition(queries, Math.ceilDiv(queryCount, THREAD_COUNT))) {
-      Member scanningCoordinator = chooseFrom(coordinators);
+      Member scanningCoordinator = chooseFrom(runningCoordinators);
       String timeZone = tasks.size() % 2 == 0 ? "UTC" : "America/New_York";
       tasks.add(
           () ->
               runComparer(
+                  runningCoordinators,
                   scanningCoordinator,
                   timeZone,
                   counters,
@@ -148,12 +155,14 @@ final class GeneratedWorkload {
     return Panel.generate(panelKind, table, otherTable, random);
   }
 
-  private void runComparer(
+  private static void runComparer(
+      List<Member> runningCoordinators,
       Member scanningCoordinator,
       String timeZone,
       AnswerComparer.Counters counters,
       Consumer<AnswerComparer> action) {
-    try (var comparer = new AnswerComparer(coordinators, scanningCoordinator, timeZone, counters)) {
+    try (var comparer =
+        new AnswerComparer(runningCoordinators, scanningCoordinator, timeZone, counters)) {
       action.accept(comparer);
     } catch (SQLException e) {
       throw new IllegalStateException("Cannot open or close a session", e);

@@ -1,0 +1,256 @@
+package io.yardmaster.cluster.ownership;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
+import com.google.common.primitives.Doubles;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.OwnerPlan;
+import io.yardmaster.cluster.proto.WorkCost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The master's assignments of owners by measured cost. A busy table is first assigned to the owners
+ * that it has, so a coordinator that joins or returns gets it only by a move. A move replaces one
+ * of two owners, or exchanges their order, and so leaves one that has the cache entries. Confined
+ * to one thread. See journal/query-owners.md.
+ */
+public final class OwnerBalancer {
+  private static final double AVERAGING_SECONDS = 10;
+
+  /** A key with less work is forgotten. */
+  private static final double MIN_TRACKED_CORES = 1e-5;
+
+  /** A table with less work keeps the owners of its hash. */
+  private static final double MIN_ASSIGNED_CORES = 0.02;
+
+  private static final int MAX_ASSIGNMENT_COUNT = 512;
+
+  /** The master's own work, in relation to the mean work of an owner. */
+  private static final double MASTER_SHARE = 0.2;
+
+  // A coordinator is overloaded if it exceeds the mean by both of these, in consecutive rounds.
+  private static final double MIN_EXCESS_CORES = 0.1;
+  private static final double MIN_EXCESS_SHARE = 0.15;
+  private static final int MIN_OVERLOADED_ROUND_COUNT = 3;
+
+  /** A move must relieve the coordinator by this part of the mean. */
+  private static final double MIN_MOVED_SHARE = 0.01;
+
+  /** A table whose queries take more than this part of the mean moves only in query groups. */
+  private static final double MAX_MOVED_QUERY_SHARE = 0.5;
+
+  /** A new owner builds its entries in this time, after which the other one may be replaced. */
+  private static final Duration MOVE_INTERVAL = Duration.ofSeconds(15);
+
+  private record Move(WorkKey key, List<String> owners, double[] cores, double sumOfSquares) {}
+
+  private final Map<WorkKey, Double> coresByKey = new TreeMap<>();
+  private final Map<WorkKey, List<String>> assignments = new TreeMap<>();
+  private final OwnerRanking ranking = new OwnerRanking(assignments);
+  private final Map<WorkKey, Long> moveNanosByKey = new HashMap<>();
+  private OwnerPlan plan = OwnerPlan.getDefaultInstance();
+  private Map<String, Double> coresByAddress = Map.of();
+  private long lastRoundNanos;
+  private int overloadedRoundCount;
+
+  public OwnerBalancer(long nowNanos) {
+    lastRoundNanos = nowNanos;
+  }
+
+  /** Continues with the assignments of an earlier master. */
+  public void adoptPlan(OwnerPlan previous) {
+    assignments.putAll(OwnerRanking.decodePlan(previous).assignments());
+    plan = ranking.encodePlan();
+  }
+
+  public OwnerPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the work of a coordinator after the last round. */
+  public double getCores(String address) {
+    return coresByAddress.getOrDefault(address, 0.0);
+  }
+
+  public void recordCosts(List<WorkCost> costs) {
+    for (WorkCost cost : costs) {
+      coresByKey.merge(
+          new WorkKey(cost.getTableId(), cost.getQueryGroup()),
+          cost.getCpuNanos() / 1e9 / AVERAGING_SECONDS,
+          Double::sum);
+    }
+  }
+
+  /**
+   * Updates the plan, and returns the keys that it has moved. Call it about once a second.
+   *
+   * @param liveCoordinators those that serve, of which there is at least one
+   */
+  public List<WorkKey> runRound(
+      List<CoordinatorStatus> liveCoordinators, String masterAddress, long nowNanos) {
+    double decay = Math.exp((lastRoundNanos - nowNanos) / 1e9 / AVERAGING_SECONDS);
+    lastRoundNanos = nowNanos;
+    coresByKey.replaceAll((_, cores) -> cores * decay);
+    coresByKey.values().removeIf(cores -> cores < MIN_TRACKED_CORES);
+    moveNanosByKey.values().removeIf(nanos -> nowNanos - nanos > MOVE_INTERVAL.toNanos());
+
+    List<String> addresses = OwnerRanking.listEligibleAddresses(liveCoordinators);
+    Collection<TableWork> tables = groupByTable();
+    List<TableWork> busyTables =
+        tables.stream().filter(table -> table.sumCores() >= MIN_ASSIGNED_CORES).toList();
+    assignCurrentOwners(busyTables, addresses);
+    double[] cores = new double[addresses.size()];
+    tables.forEach(table -> addCores(cores, table.divideCores(ranking, addresses), 1));
+    if (addresses.contains(masterAddress)) {
+      cores[addresses.indexOf(masterAddress)] += MASTER_SHARE * computeMean(cores);
+    }
+    overloadedRoundCount = isOverloaded(cores, Doubles.max(cores)) ? overloadedRoundCount + 1 : 0;
+    List<WorkKey> movedKeys =
+        overloadedRoundCount >= MIN_OVERLOADED_ROUND_COUNT
+            ? moveKeys(busyTables, addresses, cores)
+            : List.of();
+    coresByAddress = Maps.toMap(addresses, address -> cores[addresses.indexOf(address)]);
+    plan = ranking.encodePlan();
+    return movedKeys;
+  }
+
+  private Collection<TableWork> groupByTable() {
+    Map<Long, TableWork> tables = new LinkedHashMap<>();
+    coresByKey.forEach(
+        (key, cores) ->
+            tables
+                .computeIfAbsent(
+                    key.tableId(),
+                    id -> new TableWork(id, new TreeMap<>(Map.of(WorkKey.ofTable(id), 0.0))))
+                .coresByKey()
+                .put(key, cores));
+    return tables.values();
+  }
+
+  /** Also replaces the owners that are no longer eligible, and ends the least busy assignments. */
+  private void assignCurrentOwners(List<TableWork> busyTables, List<String> addresses) {
+    busyTables.forEach(
+        table -> assignments.putIfAbsent(WorkKey.ofTable(table.tableId()), List.of()));
+    for (WorkKey key : List.copyOf(assignments.keySet())) {
+      assignments.put(key, ranking.rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT));
+    }
+    if (assignments.size() > MAX_ASSIGNMENT_COUNT) {
+      Ordering.<Double>natural()
+          .onResultOf((WorkKey key) -> coresByKey.getOrDefault(key, 0.0))
+          .leastOf(assignments.keySet(), assignments.size() - MAX_ASSIGNMENT_COUNT)
+          .forEach(assignments::remove);
+    }
+  }
+
+  /** Makes at most one move from each coordinator that is overloaded, and updates {@code cores}. */
+  private List<WorkKey> moveKeys(List<TableWork> tables, List<String> addresses, double[] cores) {
+    List<WorkKey> movedKeys = new ArrayList<>();
+    for (int source = 0; source < cores.length; source++) {
+      Move move =
+          isOverloaded(cores, cores[source])
+              ? findBestMove(tables, addresses, cores, source)
+              : null;
+      if (move != null) {
+        assignments.put(move.key(), move.owners());
+        moveNanosByKey.put(move.key(), lastRoundNanos);
+        System.arraycopy(move.cores(), 0, cores, 0, cores.length);
+        movedKeys.add(move.key());
+      }
+    }
+    return movedKeys;
+  }
+
+  private @Nullable Move findBestMove(
+      List<TableWork> tables, List<String> addresses, double[] cores, int source) {
+    double mean = computeMean(cores);
+    double minMovedCores = MIN_MOVED_SHARE * mean;
+    // An equal exchange of two coordinators' loads would be undone by the next noise.
+    double maxSumOfSquares = sumSquares(cores) - minMovedCores * minMovedCores;
+    Move best = null;
+    for (TableWork table : tables) {
+      double[] otherCores = cores.clone();
+      addCores(otherCores, table.divideCores(ranking, addresses), -1);
+      for (WorkKey key : table.coresByKey().keySet()) {
+        for (List<String> owners : listAlternatives(key, addresses, addresses.get(source))) {
+          Move move = evaluateMove(table, key, owners, addresses, otherCores);
+          if (move.cores()[source] <= cores[source] - minMovedCores
+              && move.sumOfSquares() < (best == null ? maxSumOfSquares : best.sumOfSquares())
+              && !overloadsTarget(cores, move.cores(), cores[source])
+              && !(key.isTable() && table.sumQueryCores() > MAX_MOVED_QUERY_SHARE * mean)) {
+            best = move;
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Returns the owners that {@code key} could have with less work on {@code source}. */
+  private List<List<String>> listAlternatives(WorkKey key, List<String> addresses, String source) {
+    List<String> owners = ranking.rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT);
+    if (!owners.contains(source)
+        || moveNanosByKey.containsKey(key)
+        || (!assignments.containsKey(key)
+            && moveNanosByKey.containsKey(WorkKey.ofTable(key.tableId())))) {
+      return List.of();
+    }
+    String remaining = owners.get(1 - owners.indexOf(source));
+    List<List<String>> alternatives = new ArrayList<>();
+    for (String target : addresses) {
+      if (!target.equals(remaining)) {
+        alternatives.add(List.of(remaining, target));
+        if (key.isTable()) {
+          alternatives.add(List.of(target, remaining));
+        }
+      }
+    }
+    return alternatives;
+  }
+
+  private Move evaluateMove(
+      TableWork table,
+      WorkKey key,
+      List<String> owners,
+      List<String> addresses,
+      double[] otherCores) {
+    List<String> previous = assignments.put(key, owners);
+    double[] cores = table.divideCores(ranking, addresses);
+    assignments.compute(key, (_, _) -> previous);
+    addCores(cores, otherCores, 1);
+    return new Move(key, owners, cores, sumSquares(cores));
+  }
+
+  /** A move costs builds, so it is not worth shifting most of an excess to another coordinator. */
+  private static boolean overloadsTarget(double[] before, double[] after, double sourceCores) {
+    double maxCores = sourceCores - MIN_EXCESS_SHARE / 2 * computeMean(before);
+    return IntStream.range(0, after.length)
+        .anyMatch(index -> after[index] > before[index] + 1e-9 && after[index] > maxCores);
+  }
+
+  private static boolean isOverloaded(double[] allCores, double cores) {
+    double mean = computeMean(allCores);
+    return cores - mean > Math.max(MIN_EXCESS_CORES, MIN_EXCESS_SHARE * mean);
+  }
+
+  private static void addCores(double[] sums, double[] cores, int sign) {
+    Arrays.setAll(sums, index -> sums[index] + sign * cores[index]);
+  }
+
+  private static double computeMean(double[] cores) {
+    return Arrays.stream(cores).sum() / cores.length;
+  }
+
+  private static double sumSquares(double[] cores) {
+    return Arrays.stream(cores).map(value -> value * value).sum();
+  }
+}

@@ -1,0 +1,59 @@
+package io.yardmaster.cluster.ownership;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.OwnerPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What a coordinator exchanges with the master's {@link OwnerBalancer} in its heartbeats: the cost
+ * of its recent work, for the assignments. Thread-safe.
+ */
+public final class OwnerExchange {
+  /** Bounds a heartbeat, and the memory while no master answers. */
+  private static final int MAX_KEY_COUNT = 4_096;
+
+  private final Map<WorkKey, Long> cpuNanosByKey = new ConcurrentHashMap<>();
+  private volatile OwnerRanking ranking = new OwnerRanking(Map.of());
+  private volatile OwnerPlan plan = OwnerPlan.getDefaultInstance();
+  private volatile boolean hasMasterPlan;
+
+  /**
+   * Adds the costs since the last call to {@code heartbeat}, and the plan if the master has none.
+   */
+  public void fillHeartbeat(CoordinatorStatus.Builder heartbeat) {
+    for (WorkKey key : List.copyOf(cpuNanosByKey.keySet())) {
+      heartbeat
+          .addWorkCostsBuilder()
+          .setTableId(key.tableId())
+          .setQueryGroup(key.queryGroup())
+          .setCpuNanos(requireNonNullElse(cpuNanosByKey.remove(key), 0L));
+    }
+    if (!hasMasterPlan) {
+      heartbeat.setOwnerPlan(plan);
+    }
+  }
+
+  /** Keeps the previous assignments if {@code status} is that of a master without a plan. */
+  public void updatePlan(ClusterStatus status) {
+    hasMasterPlan = status.hasOwnerPlan();
+    if (status.hasOwnerPlan() && !status.getOwnerPlan().equals(plan)) {
+      plan = status.getOwnerPlan();
+      ranking = OwnerRanking.decodePlan(status.getOwnerPlan());
+    }
+  }
+
+  void recordWork(WorkKey key, long cpuNanos) {
+    if (cpuNanosByKey.size() < MAX_KEY_COUNT || cpuNanosByKey.containsKey(key)) {
+      cpuNanosByKey.merge(key, cpuNanos, Long::sum);
+    }
+  }
+
+  OwnerRanking getRanking() {
+    return ranking;
+  }
+}

@@ -1,0 +1,153 @@
+package io.yardmaster.cluster.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.WorkCost;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class OwnerBalancerTest {
+  private static final String MASTER = "c0:9010";
+
+  private final List<String> addresses =
+      new ArrayList<>(IntStream.range(0, 6).mapToObj("c%d:9010"::formatted).toList());
+  private final Map<WorkKey, Double> coresByKey = new TreeMap<>();
+  private final Random random = new Random(1);
+  private OwnerBalancer balancer = new OwnerBalancer(0);
+  private long nowNanos;
+
+  @Test
+  void evensOutZipfTablesAndThenIgnoresNoise() {
+    addZipfTables();
+    runRounds(2);
+    double hashedRatio = computeMaxToMeanRatio();
+
+    runRounds(90);
+
+    assertThat(hashedRatio).isGreaterThan(1.4);
+    assertThat(computeMaxToMeanRatio()).isLessThan(1.2);
+    assertThat(runRounds(600)).as("moves in ten minutes").isLessThan(5);
+  }
+
+  @Test
+  void dividesThePanelsOfOneTableAmongAllCoordinators() {
+    coresByKey.put(WorkKey.ofTable(1), 0.3);
+    IntStream.range(0, 21).forEach(shape -> coresByKey.put(WorkKey.ofQuery(1, shape), 0.4));
+
+    runRounds(60);
+
+    assertThat(computeMaxToMeanRatio()).isLessThan(1.2);
+  }
+
+  @Test
+  void givesTheMasterLessThanTheMean() {
+    LongStream.range(1, 200).forEach(tableId -> coresByKey.put(WorkKey.ofTable(tableId), 0.05));
+    addresses.subList(3, 6).clear();
+
+    runRounds(90);
+
+    assertThat(
+            coresByKey.keySet().stream().filter(key -> listOwners(key).getFirst().equals(MASTER)))
+        .hasSizeLessThan(199 / 3);
+  }
+
+  @Test
+  void givesBusyTablesToANewCoordinatorOneOwnerAtATime() {
+    addZipfTables();
+    addresses.removeLast();
+    runRounds(90);
+    addresses.add("c5:9010");
+
+    for (int round = 0; round < 60; round++) {
+      Map<WorkKey, List<String>> before = Maps.toMap(coresByKey.keySet(), this::listOwners);
+      int moveCount = runRounds(1);
+      assertThat(moveCount).isLessThan(addresses.size());
+      before.forEach((key, owners) -> assertThat(listOwners(key)).containsAnyElementsOf(owners));
+    }
+
+    assertThat(computeMaxToMeanRatio()).isLessThan(1.2);
+  }
+
+  @Test
+  void promotesTheSecondOwnerOfADeadCoordinatorAndKeepsThatAfterItsReturn() {
+    addZipfTables();
+    runRounds(90);
+    WorkKey key = WorkKey.ofTable(1);
+    List<String> owners = listOwners(key);
+
+    addresses.remove(owners.getFirst());
+    assertThat(listOwners(key)).first().isEqualTo(owners.getLast());
+    runRounds(1);
+    addresses.add(owners.getFirst());
+
+    assertThat(listOwners(key)).doesNotContain(owners.getFirst());
+  }
+
+  @Test
+  void newMasterKeepsThePlan() {
+    addZipfTables();
+    runRounds(90);
+    var plan = balancer.getPlan();
+
+    balancer = new OwnerBalancer(nowNanos);
+    balancer.adoptPlan(plan);
+
+    assertThat(runRounds(30)).isLessThan(3);
+  }
+
+  /** The hottest of 40 tables has an eighth of the work. */
+  private void addZipfTables() {
+    for (long tableId = 1; tableId <= 40; tableId++) {
+      double cores = 3.0 / (tableId + 2);
+      coresByKey.put(WorkKey.ofTable(tableId), cores);
+      for (int shape = 0; shape < 8; shape++) {
+        coresByKey.put(WorkKey.ofQuery(tableId, shape), cores / 16);
+      }
+    }
+  }
+
+  /** Each second's cost varies by half. Returns the number of moves. */
+  @CanIgnoreReturnValue
+  private int runRounds(int roundCount) {
+    int moveCount = 0;
+    for (int round = 0; round < roundCount; round++) {
+      coresByKey.forEach(
+          (key, cores) ->
+              balancer.recordCosts(
+                  List.of(
+                      WorkCost.newBuilder()
+                          .setTableId(key.tableId())
+                          .setQueryGroup(key.queryGroup())
+                          .setCpuNanos((long) (cores * 1e9 * random.nextDouble(0.5, 1.5)))
+                          .build())));
+      nowNanos += 1_000_000_000;
+      List<CoordinatorStatus> coordinators =
+          Lists.transform(
+              addresses, address -> CoordinatorStatus.newBuilder().setRpcAddress(address).build());
+      moveCount += balancer.runRound(coordinators, MASTER, nowNanos).size();
+    }
+    return moveCount;
+  }
+
+  private List<String> listOwners(WorkKey key) {
+    return OwnerRanking.decodePlan(balancer.getPlan())
+        .rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT);
+  }
+
+  private double computeMaxToMeanRatio() {
+    DoubleSummaryStatistics cores =
+        addresses.stream().mapToDouble(balancer::getCores).summaryStatistics();
+    return cores.getMax() / cores.getAverage();
+  }
+}

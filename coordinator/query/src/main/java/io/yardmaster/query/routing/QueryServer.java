@@ -1,0 +1,189 @@
+package io.yardmaster.query.routing;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.ownership.WorkKey;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.proto.CancelQueryReply;
+import io.yardmaster.query.proto.CancelQueryRequest;
+import io.yardmaster.query.proto.RunQueryReply;
+import io.yardmaster.query.proto.RunQueryRequest;
+import io.yardmaster.rpc.PeerTrafficClass;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Runs the queries that this coordinator owns, for its peers and for itself. Each has a thread of
+ * its own, and passes admission under its user's name like any other. Thread-safe, and never
+ * blocks.
+ */
+final class QueryServer {
+  static final RpcMethod<RunQueryRequest, RunQueryReply> RUN_QUERY =
+      new RpcMethod<>(
+          "query.run", RunQueryRequest.parser(), RunQueryReply.parser(), PeerTrafficClass.QUERY);
+  static final RpcMethod<CancelQueryRequest, CancelQueryReply> CANCEL_QUERY =
+      new RpcMethod<>(
+          "query.cancel",
+          CancelQueryRequest.parser(),
+          CancelQueryReply.parser(),
+          PeerTrafficClass.QUERY);
+
+  /** A result is one reply, so that an owner's death never ends a query after its first row. */
+  static final long MAX_RESULT_BYTES = 4 << 20;
+
+  private static final Duration IMAGE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The caller may list such a query as slow, with its profile. */
+  private static final Duration MIN_PROFILED_DURATION = Duration.ofMillis(100);
+
+  /** {@link QueryResult#getComputeTime} omits the last, partial time slice. */
+  private static final Duration UNCOUNTED_COMPUTE_TIME = Duration.ofMillis(2);
+
+  private final ClusterContext cluster;
+  private final Admission admission;
+  private final QueryExecutor executor;
+  private final Counter servedQueries;
+
+  /** Each future completes when its query is cancelled. */
+  private final Map<Long, CompletableFuture<Void>> cancellationsByQueryId =
+      new ConcurrentHashMap<>();
+
+  QueryServer(ClusterContext cluster, Admission admission, QueryExecutor executor) {
+    this.cluster = cluster;
+    this.admission = admission;
+    this.executor = executor;
+    servedQueries = cluster.meterRegistry().counter("yardmaster.query.routing.served");
+    Gauge.builder("yardmaster.query.routing.running", cancellationsByQueryId::size)
+        .register(cluster.meterRegistry());
+    cluster.peerServer().register(RUN_QUERY, this::answerPeer);
+    cluster.peerServer().register(CANCEL_QUERY, this::cancelQuery);
+  }
+
+  /** Runs a query of this coordinator, which {@link #CANCEL_QUERY} can end as well. */
+  CompletableFuture<OwnerReply> startQuery(
+      long queryId, WorkKey key, LogicalPlan plan, MetadataImage image, QueryOptions options) {
+    return runCancellable(
+        queryId,
+        cancellation ->
+            CompletableFuture.supplyAsync(
+                () -> runQuery(key, plan, image, options, cancellation),
+                Thread::startVirtualThread));
+  }
+
+  private CompletableFuture<RunQueryReply> answerPeer(RunQueryRequest request) {
+    return runCancellable(
+        request.getQueryId(),
+        cancellation ->
+            cluster
+                .metadata()
+                .awaitImage(
+                    image -> image.journalIndex() >= request.getJournalIndex(), IMAGE_TIMEOUT)
+                .thenApplyAsync(
+                    _ -> runPeerQuery(request, cancellation), Thread::startVirtualThread));
+  }
+
+  private CompletableFuture<CancelQueryReply> cancelQuery(CancelQueryRequest request) {
+    CompletableFuture<Void> cancellation = cancellationsByQueryId.get(request.getQueryId());
+    if (cancellation != null) {
+      cancellation.complete(null);
+    }
+    return CompletableFuture.completedFuture(CancelQueryReply.getDefaultInstance());
+  }
+
+  private <T> CompletableFuture<T> runCancellable(
+      long queryId, Function<CompletableFuture<Void>, CompletableFuture<T>> task) {
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    cancellationsByQueryId.put(queryId, cancellation);
+    return task.apply(cancellation).whenComplete((_, _) -> cancellationsByQueryId.remove(queryId));
+  }
+
+  /** The image is at or after the caller's read barrier (S8), and has the caller's catalog. */
+  private RunQueryReply runPeerQuery(
+      RunQueryRequest request, CompletableFuture<Void> cancellation) {
+    long startNanos = admission.getClock().nanoTime();
+    MetadataImage image =
+        cluster
+            .metadata()
+            .findImageWithCatalogOf(request.getJournalIndex())
+            .orElseThrow(
+                () ->
+                    new YardmasterException(
+                        ErrorCode.UNAVAILABLE,
+                        "The catalog of journalIndex=%d is no longer retained"
+                            .formatted(request.getJournalIndex())));
+    servedQueries.increment();
+    OwnerReply reply =
+        runQuery(
+            new WorkKey(request.getTableId(), request.getQueryGroup()),
+            PlanCodec.decodePlan(request.getOperatorsList()),
+            image,
+            new QueryOptions(
+                request.getUser(),
+                Duration.ofMillis(request.getTimeoutMillis()),
+                /* resultCacheEnabled= */ true,
+                request.getMemoryLimitBytes()),
+            cancellation);
+    return reply.encodeReply(
+        request.getNeedsProfile()
+            || admission.getClock().nanoTime() - startNanos >= MIN_PROFILED_DURATION.toNanos());
+  }
+
+  private OwnerReply runQuery(
+      WorkKey key,
+      LogicalPlan plan,
+      MetadataImage image,
+      QueryOptions options,
+      CompletableFuture<Void> cancellation) {
+    long startNanos = admission.getClock().nanoTime();
+    QueryResult result = executor.execute(plan, image, options);
+    var _ = cancellation.thenRun(result::cancel);
+    try (result) {
+      return collectRows(result);
+    } catch (RuntimeException e) {
+      return new OwnerReply.Failure(YardmasterException.from(e));
+    } finally {
+      long maxNanos = result.getComputeTime().plus(UNCOUNTED_COMPUTE_TIME).toNanos();
+      cluster
+          .ownership()
+          .recordQuery(key, Math.min(admission.getClock().nanoTime() - startNanos, maxNanos));
+    }
+  }
+
+  private OwnerReply collectRows(QueryResult result) {
+    Reservation memory = new Reservation(admission.getMemory(MemoryShare.QUERIES));
+    try {
+      List<Batch> batches = new ArrayList<>();
+      long byteCount = 0;
+      for (Batch batch = result.nextBatch(); batch != null; batch = result.nextBatch()) {
+        batches.add(batch.compact());
+        byteCount +=
+            Math.max(batches.getLast().getRetainedBytes(), BatchCodec.getEncodedSize(batch));
+        if (byteCount > MAX_RESULT_BYTES) {
+          return new OwnerReply.Oversized();
+        }
+        memory.growTo(byteCount);
+      }
+      return new OwnerReply.Rows(batches, result.getQueueTime(), result::describeExecution);
+    } finally {
+      memory.release();
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.yardmaster.query.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.graph.Traverser;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.ownership.WorkKey;
+import io.yardmaster.common.Setting;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.query.plan.PlanCost;
+import io.yardmaster.query.plan.PlanShape;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the queries that the result cache can maintain over a large table to the two coordinators
+ * that own them. Only those build and advance their entries, and get their table's changes. See
+ * journal/query-owners.md.
+ */
+public final class RoutingQueryExecutor implements QueryExecutor {
+  public static final Setting<Integer> MIN_ROW_COUNT =
+      Setting.ofInt(
+          "query_result_cache_min_routed_rows",
+          100_000,
+          0,
+          "Cached queries of a table with at least this many rows run on the two coordinators that own them. Those of smaller tables are cached on each coordinator.");
+
+  private static final int MAX_SHAPE_COUNT = 50_000;
+
+  /** Tables grow, so a shape is analyzed again after this time. */
+  private static final Duration DECISION_LIFETIME = Duration.ofSeconds(10);
+
+  /** A larger plan costs more to send than its entries save. */
+  private static final long MAX_EXPRESSION_NODE_COUNT = 5_000;
+
+  private final DistributedQueryExecutor localExecutor;
+  private final RoutingServices services;
+  private final int minRowCount;
+  private final Cache<Long, Route> routesByShape =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
+
+  public RoutingQueryExecutor(
+      ClusterContext cluster, Admission admission, DistributedQueryExecutor localExecutor) {
+    this.localExecutor = localExecutor;
+    services = new RoutingServices(cluster, admission, localExecutor);
+    minRowCount = cluster.settings().get(MIN_ROW_COUNT);
+  }
+
+  @Override
+  public QueryResult execute(LogicalPlan plan, MetadataImage image, QueryOptions options) {
+    return localExecutor.execute(plan, image, options);
+  }
+
+  @Override
+  public QueryResult executeOnOwner(
+      LogicalPlan plan, MetadataImage image, QueryOptions options, boolean needsProfile) {
+    if (options.resultCacheEnabled()
+        && image.supports(Feature.SUSPENDED_OWNERS)
+        && services.cluster.health().getStatus().getCoordinatorsCount() > 1
+        && PlanCodec.canEncode(plan)) {
+      long shape = PlanShape.computeHash(plan);
+      Route route = routesByShape.get(shape, _ -> new Route());
+      long nowNanos = services.admission.getClock().nanoTime();
+      if (route.isExpired(nowNanos)) {
+        route.setKey(findKey(plan, image, shape), nowNanos + DECISION_LIFETIME.toNanos());
+      }
+      WorkKey key = route.getKey();
+      if (key != null) {
+        return new RoutedQuery(
+            services, new RoutedQuery.Request(plan, image, options, needsProfile), key, route);
+      }
+    }
+    return execute(plan, image, options);
+  }
+
+  @Override
+  public List<String> explain(LogicalPlan plan, MetadataImage image) {
+    return localExecutor.explain(plan, image);
+  }
+
+  /** Returns the key of the plan's largest table, unless the plan should run where it arrives. */
+  private @Nullable WorkKey findKey(LogicalPlan plan, MetadataImage image, long shape) {
+    Map<Long, Long> rowCountsByTableId = new TreeMap<>();
+    for (LogicalPlan node : Traverser.forTree(LogicalPlan::getInputs).depthFirstPreOrder(plan)) {
+      if (node instanceof LogicalPlan.Scan scan) {
+        rowCountsByTableId.computeIfAbsent(scan.tableId(), tableId -> countRows(image, tableId));
+      }
+    }
+    Map.Entry<Long, Long> largest =
+        Collections.max(rowCountsByTableId.entrySet(), Map.Entry.comparingByValue());
+    if (largest.getValue() < minRowCount) {
+      return null;
+    }
+    PlanCost cost = PlanCost.estimate(plan, image.catalog());
+    return !cost.isHeavy()
+            && cost.nodeCount() <= MAX_EXPRESSION_NODE_COUNT
+            && localExecutor.canMaintainPlan(plan, image, largest.getKey())
+        ? WorkKey.ofQuery(largest.getKey(), shape)
+        : null;
+  }
+
+  private static long countRows(MetadataImage image, long tableId) {
+    return image.catalog().getTable(tableId).partitions().getEntries().stream()
+        .mapToLong(entry -> image.getPartition(entry.id()).rowCount())
+        .sum();
+  }
+}
