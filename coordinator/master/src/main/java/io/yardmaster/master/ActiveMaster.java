@@ -192,6 +192,7 @@ final class ActiveMaster implements MemberService {
               Set.copyOf(request.getAwaitedPartitionIdsList()),
               onSuccess);
       case LOAD_FENCE -> requestedHolds.fenceLoads(request.getLoadFence(), onSuccess);
+      case SWITCH_HOLD -> requestedHolds.holdForSwitch(request.getSwitchHold(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case DISCARD_LOST_ROWS_TXN_ID ->
           transactions.discardLostRows(

@@ -20,10 +20,12 @@ public record Catalog(
     PSortedMap<String, Long> databaseIds,
     PSortedMap<Long, Database> databases,
     PSortedMap<Long, Table> tables,
-    PSortedMap<Long, RecycledObject> recycleBin) {
+    PSortedMap<Long, RecycledObject> recycleBin,
+    Rewrites rewrites) {
 
   static final Catalog EMPTY =
-      new Catalog(TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
+      new Catalog(
+          TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), Rewrites.EMPTY);
 
   public Optional<Database> findDatabase(String name) {
     return Optional.ofNullable(databaseIds.get(name)).map(databases::get);
@@ -94,12 +96,16 @@ public record Catalog(
           ErrorCode.DATABASE_EXISTS, "Database '%s' already exists".formatted(database.name()));
     }
     return new Catalog(
-            databaseIds.plus(database.name(), database.id()), databases, tables, recycleBin)
+            databaseIds.plus(database.name(), database.id()),
+            databases,
+            tables,
+            recycleBin,
+            rewrites)
         .withDatabase(database);
   }
 
   public Catalog unlinkDatabase(Database database) {
-    return new Catalog(databaseIds.minus(database.name()), databases, tables, recycleBin);
+    return new Catalog(databaseIds.minus(database.name()), databases, tables, recycleBin, rewrites);
   }
 
   /** Stores {@code table} and gives it its name, or throws {@code TABLE_EXISTS}. */
@@ -112,23 +118,31 @@ public record Catalog(
   }
 
   public Catalog withDatabase(Database database) {
-    return new Catalog(databaseIds, databases.plus(database.id(), database), tables, recycleBin);
+    return new Catalog(
+        databaseIds, databases.plus(database.id(), database), tables, recycleBin, rewrites);
   }
 
   public Catalog withTable(Table table) {
-    return new Catalog(databaseIds, databases, tables.plus(table.id(), table), recycleBin);
+    return new Catalog(
+        databaseIds, databases, tables.plus(table.id(), table), recycleBin, rewrites);
+  }
+
+  public Catalog withRewrites(Rewrites newRewrites) {
+    return new Catalog(databaseIds, databases, tables, recycleBin, newRewrites);
   }
 
   public Catalog addToRecycleBin(RecycledObject object) {
-    return new Catalog(databaseIds, databases, tables, recycleBin.plus(object.getId(), object));
+    return new Catalog(
+        databaseIds, databases, tables, recycleBin.plus(object.getId(), object), rewrites);
   }
 
   public Catalog removeFromRecycleBin(long id) {
-    return new Catalog(databaseIds, databases, tables, recycleBin.minus(id));
+    return new Catalog(databaseIds, databases, tables, recycleBin.minus(id), rewrites);
   }
 
   /** Removes an object that has already lost its name. Ids are unique across kinds. */
   public Catalog withoutObject(long id) {
-    return new Catalog(databaseIds, databases.minus(id), tables.minus(id), recycleBin.minus(id));
+    return new Catalog(
+        databaseIds, databases.minus(id), tables.minus(id), recycleBin.minus(id), rewrites);
   }
 }

@@ -146,6 +146,8 @@ public enum Feature {
 
   /** Nodes have zones, and the command {@code ModifyNodes}. */
   ZONES(4),
+  /** Tables have {@link Rewrites}, and partitions and columns have former ids. */
+  REWRITES(4),
 
   /** Heartbeats carry the scanned rows of partitions, and their replies the heat. */
   PARTITION_HEAT(4),

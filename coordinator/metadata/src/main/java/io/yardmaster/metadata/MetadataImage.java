@@ -162,12 +162,18 @@ public record MetadataImage(
     return partition;
   }
 
-  /** Returns whether the partition exists, and is neither temporary nor a segment. */
+  /** Returns whether the partition, or its successor after a rewrite, has not been purged. */
+  public boolean hasPartitionOrSuccessor(long partitionId) {
+    return partitions.containsKey(catalog.rewrites().resolveId(partitionId));
+  }
+
+  /** Returns whether the partition exists, and is neither temporary nor internal. */
   public boolean isRegularPartition(long partitionId) {
     Partition partition = partitions().get(partitionId);
     return partition != null
         && !partition.definition().hasStaging()
-        && !Companions.isSegment(partition);
+        && !Companions.isSegment(partition)
+        && !Rewrites.isTarget(partition);
   }
 
   /** Returns the partition that a node's {@code partition_id} belongs to, or null. */
@@ -197,6 +203,9 @@ public record MetadataImage(
       return PrecommitRedoLogs.createTable(partition.layout().getReplicationFactor());
     }
     Table table = requireNonNull(catalog.tables().get(partition.tableId()));
+    if (Rewrites.isTarget(partition)) {
+      return catalog.rewrites().viewTargetTable(table);
+    }
     return Companions.isSegment(partition) ? IndexFormat.createTable(table) : table;
   }
 

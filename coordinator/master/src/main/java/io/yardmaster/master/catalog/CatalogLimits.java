@@ -183,6 +183,10 @@ final class CatalogLimits {
           checkTable(
               command.getAlterTable().getExpectedDefinition(),
               command.getAlterTable().getDefinition());
+      case START_REWRITE ->
+          checkTable(
+              command.getStartRewrite().getExpectedDefinition(),
+              command.getStartRewrite().getRewrite().getDefinition());
       case CHANGE_ACCOUNT ->
           checkSize(
               "account's definition",

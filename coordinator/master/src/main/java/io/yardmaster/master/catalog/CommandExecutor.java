@@ -17,6 +17,7 @@ import io.yardmaster.metadata.ConditionalCommands;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -24,6 +25,7 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Placement;
+import io.yardmaster.metadata.proto.Rewrite;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
@@ -110,6 +112,7 @@ public final class CommandExecutor {
                 || command.hasAddPartitions()
                 || command.hasTruncate()
                 || command.hasAddSegment()
+                || command.hasAddRewriteTargets()
                 || command.getAlterTable().getDefinition().getIndexedColumnIdsCount() > 0)
             && nodes.hasUndecidedNodes())
         || (DynamicPartitioning.hasProperties(command.getCreateTable().getDefinition())
@@ -309,6 +312,7 @@ public final class CommandExecutor {
           placePartitions(
               catalog.getTable(command.getAddPartitions().getTableId()),
               command.getAddPartitions().getPartitionsList().stream());
+      case ADD_REWRITE_TARGETS -> placeTargets(command.getAddRewriteTargets());
       case TRUNCATE -> {
         Table table = catalog.getTable(command.getTruncate().getTableId());
         yield placePartitions(
@@ -318,6 +322,19 @@ public final class CommandExecutor {
       }
       default -> List.of();
     };
+  }
+
+  private List<Placement> placeTargets(Command.AddRewriteTargets command) {
+    MetadataImage image = masterContext.getImage();
+    Rewrite rewrite = image.catalog().rewrites().find(command.getTableId()).orElse(null);
+    if (rewrite == null || !image.partitions().keySet().containsAll(command.getSourceIdsList())) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT, "The rewrite or one of its partitions was dropped");
+    }
+    return placePartitions(
+        image.catalog().getTable(command.getTableId()),
+        command.getSourceIdsList().stream()
+            .map(id -> Rewrites.defineTarget(rewrite, image.getPartition(id))));
   }
 
   private List<Placement> placeSegments(Command command, MetadataImage image) {

@@ -7,6 +7,7 @@ import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicasCreated;
@@ -63,7 +64,7 @@ public final class ReplicaCreator {
         long ownerId =
             Companions.isSegment(partition)
                 ? partition.definition().getCompanionId()
-                : partition.tableId();
+                : Rewrites.isTarget(partition) ? partition.id() : partition.tableId();
         partitionIdsByOwner.computeIfAbsent(ownerId, _ -> new ArrayDeque<>()).add(partitionId);
       }
     }

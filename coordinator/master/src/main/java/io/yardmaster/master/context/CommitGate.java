@@ -3,6 +3,7 @@ package io.yardmaster.master.context;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -49,6 +50,8 @@ public final class CommitGate {
     /** A read-modify-write has lost to other commits, and runs again (S4). */
     READ_MODIFY_WRITE(Effect.DELAYS_COMMITS, /* isExclusive= */ true),
 
+    /** A rewrite applies the last loads to its targets, and then switches to those. */
+    REWRITE_SWITCH(Effect.DELAYS_COMMITS, /* isExclusive= */ false),
     /** A repair needs a slow node's reply before the next commit outdates it (S9). */
     REPLICA_OBSERVATION(Effect.DELAYS_COMMITS, /* isExclusive= */ false),
 
@@ -117,6 +120,10 @@ public final class CommitGate {
     }
   }
 
+  /** Their holds protect no target of a rewrite. */
+  private static final Set<Reason> REASONS_OF_SOURCES =
+      Set.of(Reason.READ_MODIFY_WRITE, Reason.REWRITE_SWITCH);
+
   private final MasterContext masterContext;
   private final SetMultimap<Long, Hold> holdsByScopeId = LinkedHashMultimap.create();
   private long nextSequenceNumber;
@@ -168,11 +175,13 @@ public final class CommitGate {
   public void submitCommit(Commit commit, Runnable proposal) {
     List<Long> scopeIds = new ArrayList<>(TransactionTables.listIds(commit));
     scopeIds.add(ALL_TABLES);
+    boolean isRewriteStep = Rewrites.writesOnlyTargets(commit, masterContext.getImage());
     submitRecord(
         scopeIds,
         hold ->
             hold.request.reason().effect == Effect.DELAYS_COMMITS
-                && !hold.request.isExempt().test(commit),
+                && !hold.request.isExempt().test(commit)
+                && !(isRewriteStep && REASONS_OF_SOURCES.contains(hold.request.reason())),
         () -> {
           Hold ownHold = findOldestHold(scopeIds, hold -> hold.request.isExempt().test(commit));
           proposal.run();

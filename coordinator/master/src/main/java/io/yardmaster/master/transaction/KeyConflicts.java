@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.JournaledPrecommits;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadKeys;
@@ -56,6 +57,9 @@ final class KeyConflicts {
   void addCommit(Commit commit) {
     if (JournaledPrecommits.isSecondPhase(commit)) {
       return; // The pre-commits stand for their second phase.
+    }
+    if (Rewrites.writesOnlyTargets(commit, masterContext.getImage())) {
+      return; // It repeats commits into their sources.
     }
     if (deletesKeys(commit) || getKeysReadIndex(commit) > 0) {
       deletionsAndUpdates.addCommit(commit);
@@ -187,13 +191,15 @@ final class KeyConflicts {
     return bytesByColumnId.values().stream().mapToLong(Integer::longValue).sum();
   }
 
-  private static boolean mayDeleteRequiredKey(Commit deletion, Commit update) {
+  private boolean mayDeleteRequiredKey(Commit deletion, Commit update) {
     if (!deletesKeys(deletion) || getKeysReadIndex(update) == 0) {
       return false;
     }
     if (update.getLabelsCount() != 1
         || !update.getLabels(0).getKeys().hasRequired()
-        || deletion.getLabelsCount() == 0) {
+        || deletion.getLabelsCount() == 0
+        || precedesRewrite(deletion)
+        || precedesRewrite(update)) {
       return true;
     }
     List<Long> requiredHashes = update.getLabels(0).getKeys().getRequired().getValuesList();
@@ -204,6 +210,13 @@ final class KeyConflicts {
                 !keys.hasDeleted()
                     || keys.getDeleted().getValuesList().stream()
                         .anyMatch(hash -> Collections.binarySearch(requiredHashes, hash) >= 0));
+  }
+
+  /** The hashes of such a commit may be those of other key columns. */
+  private boolean precedesRewrite(Commit commit) {
+    Rewrites rewrites = masterContext.getImage().catalog().rewrites();
+    return commit.getPartitionsList().stream()
+        .anyMatch(write -> rewrites.hasSuccessor(write.getPartitionId()));
   }
 
   private static boolean deletesKeys(Commit commit) {

@@ -2,6 +2,7 @@ package io.yardmaster.master.transaction;
 
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.Companions;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -72,6 +73,7 @@ final class RecentCommits {
             .filter(write -> !Companions.isSegmentWrite(write))
             .map(PartitionWrite::getPartitionId)
             .collect(Collectors.toSet());
+    Rewrites rewrites = masterContext.getImage().catalog().rewrites();
     return Stream.concat(
             pendingByTxnId.values().stream(),
             finishedCommits.stream()
@@ -80,6 +82,8 @@ final class RecentCommits {
         .filter(
             other ->
                 other.getPartitionsList().stream()
-                    .anyMatch(write -> partitionIds.contains(write.getPartitionId())));
+                    .anyMatch(
+                        write ->
+                            partitionIds.contains(rewrites.resolveId(write.getPartitionId()))));
   }
 }

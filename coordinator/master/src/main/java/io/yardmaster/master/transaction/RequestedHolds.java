@@ -1,6 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.cluster.proto.LoadFenceLease;
+import io.yardmaster.cluster.proto.SwitchHold;
 import io.yardmaster.master.context.CommitGate;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.TransactionTables;
@@ -64,12 +65,24 @@ public final class RequestedHolds {
     if (lease.getTableId() != 0) {
       scope.add(lease.getTableId());
     }
-    gate.releaseHolds(CommitGate.Reason.OVERWRITE, scope);
-    if (lease.getDurationMillis() > 0) {
+    replaceHold(CommitGate.Reason.OVERWRITE, scope, lease.getDurationMillis(), callback);
+  }
+
+  /** If the lease ends early and a load commits, replay refuses the switch. */
+  public void holdForSwitch(SwitchHold hold, Runnable callback) {
+    replaceHold(
+        CommitGate.Reason.REWRITE_SWITCH,
+        Set.of(hold.getTableId()),
+        hold.getDurationMillis(),
+        callback);
+  }
+
+  private void replaceHold(
+      CommitGate.Reason reason, Set<Long> scope, long leaseMillis, Runnable callback) {
+    gate.releaseHolds(reason, scope);
+    if (leaseMillis > 0) {
       gate.acquireHold(
-          new CommitGate.HoldRequest(
-              CommitGate.Reason.OVERWRITE, scope, Duration.ofMillis(lease.getDurationMillis())),
-          _ -> {});
+          new CommitGate.HoldRequest(reason, scope, Duration.ofMillis(leaseMillis)), _ -> {});
     }
     gate.awaitPassedRecords(callback);
   }

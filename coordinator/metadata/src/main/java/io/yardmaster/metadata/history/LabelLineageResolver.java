@@ -262,8 +262,9 @@ public final class LabelLineageResolver {
   }
 
   private boolean isPartitionLive(PartitionWrite write) {
-    return transactionStore.image().partitions().containsKey(write.getPartitionId())
-        && !catalog.recycleBin().containsKey(write.getPartitionId());
+    long partitionId = catalog.rewrites().resolveId(write.getPartitionId());
+    return transactionStore.image().partitions().containsKey(partitionId)
+        && !catalog.recycleBin().containsKey(partitionId);
   }
 
   /** Decides by the table's events alone, for rows whose current partitions are unknown. */

@@ -97,6 +97,7 @@ record CatalogReplay(MetadataDelta delta) {
         delta.toImage().supports(Feature.FORMER_COLUMN_NAMES)
             ? addFormerNames(command.getDefinition(), table.definition())
             : command.getDefinition();
+    new RewriteReplay(delta).checkAlteration(table, definition);
     delta.catalog = delta.catalog.withTable(table.withDefinition(definition));
     new ReplicationReplay(delta).changeDefault(table, definition.getReplicationFactor());
   }

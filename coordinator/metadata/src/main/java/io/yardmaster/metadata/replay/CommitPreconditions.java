@@ -263,6 +263,12 @@ record CommitPreconditions(MetadataDelta delta) {
       if (partition == null && Companions.isSegmentWrite(write) && !isBuild(commit)) {
         continue; // A load outlives DROP INDEX.
       }
+      if (delta.catalog.rewrites().hasSuccessor(write.getPartitionId())) {
+        return refuse(
+            AbortCause.READ_CONFLICT,
+            "partitionId=%d was rewritten by ALTER TABLE during the load",
+            write.getPartitionId());
+      }
       if (partition == null
           || !tableIds.contains(partition.tableId())
           || partition.definition().getCompanionId() != write.getCompanionId()) {

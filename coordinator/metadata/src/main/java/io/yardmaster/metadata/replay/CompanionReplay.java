@@ -8,6 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Command;
@@ -93,7 +94,8 @@ record CompanionReplay(MetadataDelta delta) {
             Partition partition = delta.partitions.get(write.getPartitionId());
             if (partition != null
                 && partition.tableId() == tableId
-                && !Companions.isSegment(partition)) {
+                && !Companions.isSegment(partition)
+                && !Rewrites.isTarget(partition)) {
               updated.putMissedVersions(partition.id(), partition.committedVersion());
             }
           }
@@ -101,6 +103,19 @@ record CompanionReplay(MetadataDelta delta) {
         if (!updated.build().equals(companion)) {
           putCompanion(tableId, updated.build());
         }
+      }
+    }
+  }
+
+  /** Records that no companion has the data of {@code partition}. */
+  void markIncomplete(Partition partition) {
+    for (Companion companion : listCompanions(partition.tableId())) {
+      if (!partition.isEmpty()) {
+        putCompanion(
+            partition.tableId(),
+            companion.toBuilder()
+                .putMissedVersions(partition.id(), partition.committedVersion())
+                .build());
       }
     }
   }

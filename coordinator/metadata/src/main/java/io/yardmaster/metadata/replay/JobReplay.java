@@ -79,6 +79,9 @@ record JobReplay(MetadataDelta delta) {
     if (!updated.build().equals(job)) {
       putJob(updated.setUpdateTimeMillis(delta.timeMillis).build());
     }
+    if (Jobs.isFinished(updated.build())) {
+      new RewriteReplay(delta).recordJobEnd(job);
+    }
   }
 
   /** Applies the update that accompanies a runner's commit or command. */

@@ -190,6 +190,7 @@ public final class JournalReplay {
     LabelReplay labels = new LabelReplay(delta);
     JobReplay jobs = new JobReplay(delta);
     CompanionReplay companions = new CompanionReplay(delta);
+    RewriteReplay rewrites = new RewriteReplay(delta);
     command.getJobUpdatesList().forEach(jobs::applyRunnerUpdate);
     long objectId = 0;
     switch (command.getKindCase()) {
@@ -207,6 +208,10 @@ public final class JournalReplay {
       case ADD_SEGMENT ->
           companions.addSegment(command.getAddSegment(), record.getSegmentPlacementsList());
       case COMPLETE_COMPANION -> companions.completeCompanion(command.getCompleteCompanion());
+      case START_REWRITE -> objectId = rewrites.startRewrite(command.getStartRewrite());
+      case ADD_REWRITE_TARGETS ->
+          rewrites.addTargets(command.getAddRewriteTargets(), record.getPlacementsList());
+      case SWITCH_PARTITIONS -> rewrites.switchPartitions(command.getSwitchPartitions());
       case RENAME_TABLE -> catalog.renameTable(command.getRenameTable());
       case SWAP_TABLES -> {
         catalog.swapTables(command.getSwapTables());

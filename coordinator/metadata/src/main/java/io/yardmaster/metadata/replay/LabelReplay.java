@@ -2,6 +2,7 @@ package io.yardmaster.metadata.replay;
 
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
@@ -17,6 +18,7 @@ import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -141,9 +143,12 @@ record LabelReplay(MetadataDelta delta) {
   void recordOverwrite(Command.ReplacePartitions command) {
     if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
       for (Command.ReplacePartitions.Removal removal : command.getRemovalsList()) {
-        delta.writeTransactionStore(
-            transactionStore ->
-                transactionStore.putOverwrite(removal.getPartitionId(), delta.journalIndex));
+        Partition removed = delta.transactionStore.image().getPartition(removal.getPartitionId());
+        for (long partitionId :
+            Iterables.concat(List.of(removed.id()), removed.definition().getFormerIdsList())) {
+          delta.writeTransactionStore(
+              transactionStore -> transactionStore.putOverwrite(partitionId, delta.journalIndex));
+        }
       }
     }
   }

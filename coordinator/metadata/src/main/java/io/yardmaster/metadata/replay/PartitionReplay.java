@@ -76,6 +76,7 @@ record PartitionReplay(MetadataDelta delta) {
             tableId,
             definition.toBuilder()
                 .setBucketCount(bucketCount)
+                .clearFormerIds()
                 .setReplicationFactor(
                     new ReplicationReplay(delta).resolveFactor(tableId, definition, placement))
                 .build(),

@@ -37,8 +37,9 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
         ErrorCode.TRANSACTION_ABORTED,
         "txnId=%d was aborted before its pre-commit",
         txnId);
+    long partitionId = delta.catalog.rewrites().resolveId(command.getPartitionId());
     require(
-        delta.partitions.containsKey(command.getPartitionId()),
+        delta.partitions.containsKey(partitionId),
         ErrorCode.TRANSACTION_ABORTED,
         "partitionId=%d was dropped or truncated during the load",
         command.getPartitionId());
@@ -51,7 +52,9 @@ record PrecommitRedoLogReplay(MetadataDelta delta) {
             .setIsShared(command.getIsShared())
             .build();
     TabletLayout layout =
-        copyPlacement(delta.getPartition(command.getPartitionId()).layout(), command.getBucket());
+        copyPlacement(
+            delta.getPartition(partitionId).layout(),
+            partitionId == command.getPartitionId() ? command.getBucket() : 0);
     delta.putPartition(
         PrecommitRedoLogs.createPartition(redoLog, layout, Partition.INITIAL_VERSION));
     delta.cluster = delta.cluster.toBuilder().addPrecommitRedoLogs(-index - 1, redoLog).build();

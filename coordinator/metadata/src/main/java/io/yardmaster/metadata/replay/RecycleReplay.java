@@ -288,12 +288,14 @@ record RecycleReplay(MetadataDelta delta) {
               .forEach(table -> purgeObject(RecycledObject.Kind.TABLE, table.id()));
       case TABLE -> {
         new CompanionReplay(delta).purgeCompanions(id, _ -> true);
+        new RewriteReplay(delta).endRewrite(id);
         listPartitionIds(getTable(id))
             .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
       }
       case PARTITION, UNRECOGNIZED -> {
         new LabelReplay(delta).recordPurge(delta.getPartition(id));
         new CompanionReplay(delta).recordPurge(delta.getPartition(id));
+        new RewriteReplay(delta).recordPurge(delta.getPartition(id));
         delta.purgePartition(id);
       }
     }

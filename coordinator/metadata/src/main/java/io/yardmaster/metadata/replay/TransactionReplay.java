@@ -12,6 +12,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.WriteSummary;
@@ -171,7 +172,9 @@ record TransactionReplay(MetadataDelta delta) {
             new PartitionReplay(delta)
                 .recordVisibleLoad(partition.withNextVersionVisible(write, load));
         delta.putPartition(visible);
-        if (PrecommitRedoLogs.isRedoLog(partition) || Companions.isSegment(partition)) {
+        if (PrecommitRedoLogs.isRedoLog(partition)
+            || Companions.isSegment(partition)
+            || Rewrites.isTarget(partition)) {
           continue; // No cached result depends on it.
         }
         delta.versionChanges.add(

@@ -12,6 +12,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
@@ -125,8 +126,15 @@ public final class ImageDecoder {
   private void addTable(ImageEntry.TableEntry entry) {
     addPartitions(entry);
     PartitionIndex index = PartitionIndex.EMPTY;
+    Rewrites rewrites =
+        entry.hasRewrite()
+            ? catalog.rewrites().withRewrite(entry.getId(), entry.getRewrite())
+            : catalog.rewrites();
     for (ImageEntry.PartitionEntry partition : entry.getPartitionsList()) {
-      if (!partition.getRecycled() && partition.getDefinition().getCompanionId() == 0) {
+      rewrites = rewrites.withSuccessor(partition.getId(), partition.getDefinition());
+      if (!partition.getRecycled()
+          && partition.getDefinition().getCompanionId() == 0
+          && partition.getDefinition().getRewriteSourceId() == 0) {
         index = index.plus(new PartitionIndex.Entry(partition.getId(), partition.getDefinition()));
       }
     }
@@ -139,7 +147,9 @@ public final class ImageDecoder {
             index,
             entry.getEvents(),
             List.copyOf(entry.getCompanionsList()));
-    catalog = entry.getRecycled() ? catalog.withTable(table) : catalog.linkTable(table);
+    catalog =
+        (entry.getRecycled() ? catalog.withTable(table) : catalog.linkTable(table))
+            .withRewrites(rewrites);
   }
 
   private static Partition decodePartition(

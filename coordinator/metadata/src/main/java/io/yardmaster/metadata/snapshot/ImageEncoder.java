@@ -131,6 +131,7 @@ public final class ImageEncoder {
             .setDefinition(table.definition())
             .addAllCompanions(table.companions())
             .setRecycled(catalog.recycleBin().containsKey(table.id()));
+    catalog.rewrites().find(table.id()).ifPresent(entry::setRewrite);
     if (!table.events().equals(TableEvents.getDefaultInstance())) {
       entry.setEvents(table.events());
     }
