@@ -41,6 +41,7 @@ enum Scenario {
   LARGE_LOADS,
   DDL,
   LARGE_DDL,
+  REWRITE,
   SLOW_SENDERS,
   CONNECTION_PER_LOAD,
   TWO_PHASE,
@@ -119,6 +120,7 @@ enum Scenario {
       case LARGE_LOADS -> Optional.of(BackgroundJob.LARGE_LOAD);
       case LARGE_DDL -> Optional.of(BackgroundJob.LARGE_DDL);
       case DDL -> Optional.of(BackgroundJob.DDL);
+      case REWRITE -> Optional.of(BackgroundJob.REWRITE);
       default -> Optional.empty();
     };
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark;
 
+import io.yardmaster.benchmark.driver.BackgroundJob;
 import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.Traffic;
@@ -70,6 +71,9 @@ final class ScenarioScript {
             scenario == Scenario.CHECKPOINTS ? CHECKPOINT_WRITER_COUNT : 0);
     if (writerCount > 0) {
       traffic.startCheckpoints(writerCount);
+    }
+    if (options.rewritesTables && scenario != Scenario.REWRITE) {
+      traffic.startBackgroundJob(BackgroundJob.REWRITE);
     }
     if (scenario == Scenario.RANDOM_FAULTS) {
       injectRandomFaults(traffic, duration);

@@ -212,6 +212,9 @@ final class WorkloadOptions {
       description = "Adds two-phase writers to any scenario. The scenario checkpoints has 200.")
   Optional<Integer> checkpointWriterCount = Optional.empty();
 
+  @Option(names = "--rewrites", description = "Adds the work of the scenario rewrite to any other.")
+  boolean rewritesTables;
+
   @Option(
       names = "--cases",
       split = ",",

@@ -38,6 +38,10 @@ record BackgroundClient(
       }
       case DDL -> repeatRequest(job, this::changeSchema);
       case LARGE_DDL -> repeatRequest(job, this::createAndDropLargeTable);
+      case REWRITE -> {
+        TableRewriter rewriter = new TableRewriter(driver, random);
+        repeatRequest(job, () -> timeRequest(rewriter::rewriteTable));
+      }
       case LARGE_LOAD -> repeatRequest(job, this::sendLargeLoad);
     }
   }

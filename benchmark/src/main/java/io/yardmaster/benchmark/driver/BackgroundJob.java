@@ -12,6 +12,8 @@ public enum BackgroundJob {
   DDL(Duration.ofSeconds(1)),
   /** Creates and drops a table with twice as many tablets as all others together. */
   LARGE_DDL(Duration.ofSeconds(10)),
+  /** Rewrites a loaded table, to another bucket count or with a column of another type. */
+  REWRITE(Duration.ofSeconds(1)),
   /** A load of 10,000 rows into the hottest table. */
   LARGE_LOAD(Duration.ofSeconds(5));
 

@@ -2,14 +2,14 @@ package io.yardmaster.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PartitionedRows;
-import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +33,13 @@ final class ChunkStream implements AutoCloseable {
 
   private final TransactionContext context;
   private final WriteSchema schema;
-  private final ValidatingLoadWriter writer;
+  private final RepeatableLoadWriter writer;
   private final LoadMemory memory;
   private final LongSupplier deadlineSupplier;
+
+  /** A count that changed at a rewrite's switch would reorder the deferred rows of a key. */
+  private final Map<Long, Integer> bucketCountsByPartitionId = new HashMap<>();
+
   private long writtenRowCount;
   private long runCount;
   private @Nullable SpilledRows spilledRows;
@@ -43,7 +47,7 @@ final class ChunkStream implements AutoCloseable {
   ChunkStream(
       TransactionContext context,
       WriteSchema schema,
-      ValidatingLoadWriter writer,
+      RepeatableLoadWriter writer,
       LoadMemory memory,
       LongSupplier deadlineSupplier) {
     this.context = context;
@@ -53,7 +57,7 @@ final class ChunkStream implements AutoCloseable {
     this.deadlineSupplier = deadlineSupplier;
   }
 
-  ValidatingLoadWriter getWriter() {
+  RepeatableLoadWriter getWriter() {
     return writer;
   }
 
@@ -101,21 +105,7 @@ final class ChunkStream implements AutoCloseable {
   void writeDeferredRows() {
     try (SpilledRows rows = requireNonNull(spilledRows)) {
       spilledRows = null;
-      RowBuffer buffer = new RowBuffer(schema);
-      rows.readRows(
-          (partitionId, batch) ->
-              PartitionedRows.forEachSlice(
-                  batch,
-                  LoadMemory.MIN_CHUNK_BYTES,
-                  slice -> {
-                    buffer.appendRows(partitionId, slice);
-                    if (buffer.getByteCount() >= memory.getChunkBytes()) {
-                      writeChunk(buffer.takeRows());
-                    }
-                  }));
-      if (buffer.getByteCount() > 0) {
-        writeChunk(buffer.takeRows());
-      }
+      rows.readChunks(memory::getChunkBytes, this::writeChunk);
     }
   }
 
@@ -148,8 +138,11 @@ final class ChunkStream implements AutoCloseable {
   }
 
   private int getBucketCount(long partitionId) {
-    return PartitionGuard.getLivePartition(context.getImage(), partitionId)
-        .layout()
-        .getBucketCount();
+    return bucketCountsByPartitionId.computeIfAbsent(
+        partitionId,
+        id ->
+            PartitionGuard.getPartitionOrSuccessor(context.getImage(), id)
+                .layout()
+                .getBucketCount());
   }
 }

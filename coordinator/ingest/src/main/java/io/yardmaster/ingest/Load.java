@@ -5,7 +5,6 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.ReadValidator;
-import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
 import io.yardmaster.ingest.row.InputColumn;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -348,8 +347,8 @@ public final class Load implements AutoCloseable {
   private ChunkStream openStream() {
     if (stream == null) {
       WriteSchema schema = converter.getSchema();
-      ValidatingLoadWriter writer =
-          new ValidatingLoadWriter(lookup, schema, ownCommitOptions, keyChecks.findNewKeyRule());
+      RepeatableLoadWriter writer =
+          new RepeatableLoadWriter(lookup, schema, ownCommitOptions, keyChecks, memory);
       stream = new ChunkStream(context, schema, writer, memory, this::createDeadline);
     }
     return stream;
@@ -364,7 +363,7 @@ public final class Load implements AutoCloseable {
     if (partitionIds.add(partitionId)) {
       lookup.awaitSumBound(converter.getSchema(), partitionId, this::createDeadline);
       tabletCount +=
-          PartitionGuard.getLivePartition(context.getImage(), partitionId)
+          PartitionGuard.getPartitionOrSuccessor(context.getImage(), partitionId)
               .layout()
               .getBucketCount();
     }

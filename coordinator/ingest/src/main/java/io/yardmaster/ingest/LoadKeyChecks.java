@@ -9,6 +9,7 @@ import io.yardmaster.ingest.lookup.RowSizeRule;
 import io.yardmaster.ingest.lookup.RowSizeTracker;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LoadKeys;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.time.LocalDateTime;
@@ -23,6 +24,7 @@ final class LoadKeyChecks implements AutoCloseable {
 
   private final LoadRequest request;
   private final KeyLookup lookup;
+  private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
   private final Optional<KeyHashCollector> keyHashes;
@@ -32,6 +34,7 @@ final class LoadKeyChecks implements AutoCloseable {
       LoadRequest request, WriteSchema schema, LocalDateTime localStartTime, KeyLookup lookup) {
     this.request = request;
     this.lookup = lookup;
+    this.localStartTime = localStartTime;
     boolean twoPhase = request.commitOptions().twoPhase();
     // An UPDATE has read its keys already.
     newKeyRule =
@@ -45,6 +48,12 @@ final class LoadKeyChecks implements AutoCloseable {
 
   Optional<NewKeyRule> findNewKeyRule() {
     return newKeyRule;
+  }
+
+  /** Returns the rule for the same rows, translated to the {@code schema} of a rewritten table. */
+  Optional<NewKeyRule> findNewKeyRule(Table table, WriteSchema schema) {
+    return newKeyRule.flatMap(
+        _ -> NewKeyRule.find(table, schema, localStartTime, request.commitOptions().twoPhase()));
   }
 
   /** Removes the rows from {@code selection} that the stored rows of their keys do not allow. */

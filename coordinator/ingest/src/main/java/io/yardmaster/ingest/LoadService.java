@@ -9,6 +9,7 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.group.OverloadedPartitions;
@@ -16,12 +17,15 @@ import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.lookup.ValidatingLoadWriter;
+import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.ingest.precommit.PrecommitStore;
 import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
+import io.yardmaster.ingest.rewrite.TranslatingCommitter;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.transaction.BacklogExchange;
+import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
@@ -31,8 +35,11 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +49,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -58,7 +66,7 @@ public final class LoadService {
   private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
   private final OverloadedPartitions overloadedPartitions;
-  private final LoadDispatcher dispatcher;
+  private final LoadCommitter dispatcher;
   private final PrecommitStore precommitStore;
   private final SecondPhaseCommitter secondPhaseCommitter;
   private final RandomGenerator random;
@@ -101,7 +109,8 @@ public final class LoadService {
             memoryPool::reserveForwardedRows,
             memoryPool.getMaxBufferBytes(),
             this.random);
-    LoadCommitter localCommitter = precommitStore.createRowLoader(groupCommitter);
+    LoadCommitter localCommitter =
+        precommitStore.createRowLoader(new TranslatingCommitter(context, groupCommitter));
     LoadForwarder forwarder =
         new LoadForwarder(
             context,
@@ -112,8 +121,10 @@ public final class LoadService {
         new OverloadedPartitions(
             context, forwarder, cluster.settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY));
     dispatcher =
-        new LoadDispatcher(
-            lookup, overloadedPartitions, groupCommitter, directCommitter, precommitStore);
+        new TranslatingCommitter(
+            context,
+            new LoadDispatcher(
+                lookup, overloadedPartitions, groupCommitter, directCommitter, precommitStore));
     secondPhaseCommitter =
         new SecondPhaseCommitter(
             context, new ReservingCommitter(context, memoryPool, forwarder), this.random);
@@ -234,6 +245,29 @@ public final class LoadService {
   /** Returns whether this coordinator is receiving or committing a load with the label. */
   public boolean isLabelActive(long databaseId, String label) {
     return activeLabels.contains(new LabelKey(databaseId, label));
+  }
+
+  /** Passes the rows of one of the {@link JournaledPrecommits} to {@code consumer}. Blocks. */
+  public void readPrecommittedRows(
+      UnfinishedTransaction precommit, MetadataImage image, Consumer<BufferedLoad> consumer) {
+    LoadCommitter reader =
+        load -> {
+          consumer.accept(load);
+          return CompletableFuture.completedFuture(
+              new LoadResult(
+                  precommit.getStatus().getTxnId(),
+                  TransactionState.PRECOMMITTED,
+                  /* duplicate= */ false));
+        };
+    Futures.await(
+        precommitStore
+            .createRowLoader(reader)
+            .commitLoad(
+                JournaledRowsCodec.decodeSecondPhase(
+                    precommit,
+                    image,
+                    random.nextLong(),
+                    context.createDeadline(context.commitTimeout()))));
   }
 
   public SecondPhaseCommitter getSecondPhaseCommitter() {

@@ -8,9 +8,9 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.DataType;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 
 /**
@@ -37,7 +39,7 @@ final class SpilledRows implements AutoCloseable {
   private record SortKey(long partitionId, int bucket) {}
 
   private final SpillFile file;
-  private final List<DataType> types;
+  private final WriteSchema schema;
   private final List<Integer> distributionIndexes;
   private final LongToIntFunction bucketCounts;
   private final SortedMap<SortKey, List<SpillFile.Extent>> extentsBySortKey =
@@ -50,7 +52,7 @@ final class SpilledRows implements AutoCloseable {
   SpilledRows(SpillFile file, WriteSchema schema, LongToIntFunction bucketCounts) {
     this.file = file;
     this.bucketCounts = bucketCounts;
-    types = schema.getTypes();
+    this.schema = schema;
     distributionIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
   }
 
@@ -106,6 +108,25 @@ final class SpilledRows implements AutoCloseable {
     return HEAP_BYTES_PER_EXTENT * extentCount;
   }
 
+  /** Passes all rows to {@code consumer} in sorted order, in chunks of about {@code chunkBytes}. */
+  void readChunks(LongSupplier chunkBytes, Consumer<PartitionedRows> consumer) {
+    RowBuffer buffer = new RowBuffer(schema);
+    readRows(
+        (partitionId, batch) ->
+            PartitionedRows.forEachSlice(
+                batch,
+                LoadMemory.MIN_CHUNK_BYTES,
+                slice -> {
+                  buffer.appendRows(partitionId, slice);
+                  if (buffer.getByteCount() >= chunkBytes.getAsLong()) {
+                    consumer.accept(buffer.takeRows());
+                  }
+                }));
+    if (buffer.getByteCount() > 0) {
+      consumer.accept(buffer.takeRows());
+    }
+  }
+
   /** Passes all rows to {@code consumer} with their partition id, in sorted order. */
   void readRows(BiConsumer<Long, Batch> consumer) {
     extentsBySortKey.forEach(
@@ -120,7 +141,7 @@ final class SpilledRows implements AutoCloseable {
 
   private Batch readBatch(SpillFile.Extent extent) {
     try {
-      return BatchCodec.decode(ColumnBatch.parseFrom(file.readBytes(extent)), types);
+      return BatchCodec.decode(ColumnBatch.parseFrom(file.readBytes(extent)), schema.getTypes());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

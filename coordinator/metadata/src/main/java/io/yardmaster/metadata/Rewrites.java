@@ -2,6 +2,7 @@ package io.yardmaster.metadata;
 
 import com.google.common.collect.Maps;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Rewrite;
 import java.util.List;
@@ -70,6 +71,11 @@ public record Rewrites(PSortedMap<Long, Rewrite> byTableId, PSortedMap<Long, Lon
 
   public Optional<Rewrite> find(long tableId) {
     return Optional.ofNullable(byTableId.get(tableId));
+  }
+
+  /** Returns whether {@code job} is that of an unfinished rewrite. */
+  public boolean isRunBy(Job job) {
+    return find(job.getTableId()).filter(rewrite -> rewrite.getJobId() == job.getId()).isPresent();
   }
 
   /** Returns whether {@code partitionId} is the source of a target. */

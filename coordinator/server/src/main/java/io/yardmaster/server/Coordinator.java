@@ -53,6 +53,7 @@ import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.index.IndexBuild;
+import io.yardmaster.statement.rewrite.RewriteJob;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
@@ -265,7 +266,8 @@ public final class Coordinator implements AutoCloseable {
         jobLoop,
         List.of(
             new ReplicaCheck(settings, jobLoop.currentTimeMillis()),
-            new IndexBuild(loads.getTransactionContext(), executor, admission)));
+            new IndexBuild(loads.getTransactionContext(), executor, admission),
+            new RewriteJob(loads, executor, admission)));
 
     awaitWarmUp(cluster, sessions);
     ConnectionLimiter mysqlConnections =

@@ -90,7 +90,10 @@ record JournaledPrecommitRecovery(
               .toList();
       if (JournaledPrecommits.isJournaled(precommit) && !changedPartitions.isEmpty()) {
         ambiguousPrecommits.add(precommit.getStatus());
-        if (changedPartitions.getFirst().table().definition().getKeyModel() == KeyModel.DUPLICATE) {
+        // After a rewrite, the rows of a pre-commit may name former partitions and columns.
+        if (changedPartitions.getFirst().table().definition().getKeyModel() == KeyModel.DUPLICATE
+            && changedPartitions.stream()
+                .allMatch(observed -> observed.partition().definition().getFormerIdsCount() == 0)) {
           samples.add(sampleRows(precommit, changedPartitions));
         }
       }

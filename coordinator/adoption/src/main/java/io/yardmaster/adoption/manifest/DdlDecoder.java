@@ -108,6 +108,10 @@ final class DdlDecoder {
         .setName(line.name())
         .setBucketCount(line.tablets().size())
         .setReplicationFactor(line.targetReplicationNum())
+    return partition
+        .addAllFormerIds(line.formerIds())
+        .setName(line.name())
+        .setBucketCount(line.tablets().size())
         .build();
   }
 
@@ -179,6 +183,12 @@ final class DdlDecoder {
                 table
                     .getColumnsBuilder(Tables.getColumnIndex(table, name))
                     .addAllFormerNames(formerNames));
+    line.formerColumnIds()
+        .forEach(
+            (name, formerIds) ->
+                table
+                    .getColumnsBuilder(Tables.getColumnIndex(table, name))
+                    .addAllFormerIds(formerIds));
     line.addedTimes()
         .forEach(
             (name, time) -> {

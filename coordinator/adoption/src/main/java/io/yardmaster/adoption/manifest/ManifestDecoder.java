@@ -242,6 +242,7 @@ final class ManifestDecoder {
         ManifestLine.LATEST_FORMAT_VERSION);
     checkFormat(
         !line.columnLineages().isEmpty(), "column_lineages", ManifestLine.LATEST_FORMAT_VERSION);
+        !line.formerColumnIds().isEmpty(), "former_column_ids", ManifestLine.LATEST_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);
@@ -256,6 +257,9 @@ final class ManifestDecoder {
         ManifestLine.LATEST_FORMAT_VERSION);
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
+    checkFormat(!line.formerIds().isEmpty(), "former_ids", ManifestLine.LATEST_FORMAT_VERSION);
+    line.formerIds().forEach(id -> claimId(objectIds, "database, table or partition", id));
+    catalog = catalog.withRewrites(catalog.rewrites().withSuccessor(line.id(), definition));
     TabletLayout layout =
         new TabletLayout(
             0,
@@ -368,7 +372,7 @@ final class ManifestDecoder {
           "txn_id=%d may have other_table_ids only if it is committed, and only of one database",
           line.txnId());
     }
-    transactions.addTransaction(line, table);
+    transactions.addTransaction(line, table, catalog.rewrites());
   }
 
   /** An adoption finds the backup's replicas on the nodes, and adds its partition. */

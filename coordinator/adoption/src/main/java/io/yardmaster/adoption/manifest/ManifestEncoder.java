@@ -21,6 +21,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.SharedRedoLogs;
 import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
@@ -28,6 +29,7 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -72,13 +74,28 @@ record ManifestEncoder(MetadataImage image) {
         image.partitions().values().stream()
             .filter(partition -> !PrecommitRedoLogs.isRedoLog(partition))
             .filter(partition -> !Companions.isSegment(partition))
+            .filter(partition -> !Rewrites.isTarget(partition))
             .map(this::encodePartition),
         image.unfinishedTransactions().values().stream()
             .filter(transaction -> !listUnpurgedTableIds(transaction.getStatus()).isEmpty())
             .map(this::encodeTransaction),
         image.jobs().values().stream()
             .filter(_ -> getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION)
+            .map(this::cancelRewrite)
             .map(JobCodec::encodeJob));
+  }
+
+  /**
+   * The logs that an unfinished rewrite needs end with the coordinators, so its targets are
+   * omitted.
+   */
+  private Job cancelRewrite(Job job) {
+    return image.catalog().rewrites().isRunBy(job)
+        ? job.toBuilder()
+            .setState(Job.State.CANCELLED)
+            .setMessage("The cluster was restored from a manifest")
+            .build()
+        : job;
   }
 
   int getFormatVersion() {
@@ -114,6 +131,7 @@ record ManifestEncoder(MetadataImage image) {
     Map<String, String> addedTimes = new TreeMap<>();
     Map<String, List<String>> formerNames = new TreeMap<>();
     Map<String, String> lineages = new TreeMap<>();
+    Map<String, List<Integer>> formerIds = new TreeMap<>();
     for (ColumnDefinition column : table.definition().getColumnsList()) {
       if (StoredColumns.isWidened(column.getColumn())) {
         lineages.put(
@@ -124,6 +142,9 @@ record ManifestEncoder(MetadataImage image) {
       columnIds.put(column.getName(), column.getColumn().getColumnId());
       if (column.getFormerNamesCount() > 0 && hasLevel3Fields()) {
         formerNames.put(column.getName(), column.getFormerNamesList());
+      }
+      if (column.getFormerIdsCount() > 0) {
+        formerIds.put(column.getName(), column.getFormerIdsList());
       }
       if (Tables.hasAddedTime(column)) {
         addedTimes.put(
@@ -140,6 +161,7 @@ record ManifestEncoder(MetadataImage image) {
         addedTimes,
         formerNames,
         lineages,
+        formerIds,
         getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
             ? table.definition().getIndexedColumnIdsList()
             : List.of(),
@@ -175,6 +197,7 @@ record ManifestEncoder(MetadataImage image) {
             ? 0
             : partition.layout().getReplicationFactor(),
         partition.definition().getReplicationFactor(),
+        partition.definition().getFormerIdsList(),
         IntStream.range(0, partition.layout().getBucketCount())
             .mapToObj(bucket -> encodeTablet(partition, bucket))
             .toList());
@@ -208,6 +231,7 @@ record ManifestEncoder(MetadataImage image) {
         status.getPartitionsList().stream()
             .filter(write -> image.partitions().containsKey(write.getPartitionId()))
             .filter(write -> !Companions.isSegmentWrite(write))
+            .filter(write -> !Rewrites.isTarget(image.getPartition(write.getPartitionId())))
             .map(
                 write ->
                     new VersionEntry(

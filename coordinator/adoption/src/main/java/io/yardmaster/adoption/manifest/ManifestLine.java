@@ -77,6 +77,7 @@ sealed interface ManifestLine {
       Map<String, String> addedTimes,
       Map<String, List<String>> formerColumnNames,
       Map<String, String> columnLineages,
+      Map<String, List<Integer>> formerColumnIds,
       List<Integer> indexedColumnIds,
       long loaderTxnId,
       long dropTimeMillis)
@@ -93,6 +94,7 @@ sealed interface ManifestLine {
       Map<Long, Long> baseVersions,
       int replicationNum,
       int targetReplicationNum,
+      List<Long> formerIds,
       List<TabletEntry> tablets)
       implements ManifestLine {}
 

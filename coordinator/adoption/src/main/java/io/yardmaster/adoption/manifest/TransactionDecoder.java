@@ -5,13 +5,13 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
+import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.JournaledRows;
 import io.yardmaster.metadata.proto.LoggedRows;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -45,7 +46,7 @@ final class TransactionDecoder {
     this.partitions = partitions;
   }
 
-  void addTransaction(TransactionLine line, Table table) {
+  void addTransaction(TransactionLine line, Table table, Rewrites rewrites) {
     checkValid(!transactions.containsKey(line.txnId()), "txn_id=%d is listed twice", line.txnId());
     checkValid(
         line.partitions().stream().map(VersionEntry::id).distinct().count()
@@ -97,7 +98,7 @@ final class TransactionDecoder {
     if (!line.extents().isEmpty()) {
       transaction.setLoggedRows(decodeLoggedRows(line));
     } else if (!rows.isEmpty()) {
-      setRowCounts(status, rows);
+      setRowCounts(status, rows, rewrites);
     }
     checkValid(
         isCommitted ? rows.isEmpty() : line.precommitTxnIds().isEmpty(),
@@ -134,12 +135,13 @@ final class TransactionDecoder {
     return rows.build();
   }
 
-  private void setRowCounts(TransactionStatus.Builder status, ByteString rows) {
-    Map<Long, ColumnBatch> batches;
+  private void setRowCounts(TransactionStatus.Builder status, ByteString rows, Rewrites rewrites) {
+    Map<Long, ColumnBatch> batches = new TreeMap<>();
     try {
-      batches =
-          Maps.filterKeys(
-              JournaledRows.parseFrom(rows).getBatchesByPartitionIdMap(), partitions::containsKey);
+      JournaledRows.parseFrom(rows)
+          .getBatchesByPartitionIdMap()
+          .forEach((id, batch) -> batches.put(rewrites.resolveId(id), batch));
+      batches.keySet().retainAll(partitions.keySet());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("Cannot parse the rows of txn_id=" + status.getTxnId(), e);
     }

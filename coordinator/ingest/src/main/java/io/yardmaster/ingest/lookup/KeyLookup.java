@@ -37,7 +37,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads the stored rows of a load's keys. Thread-safe; all methods that read rows block. */
@@ -67,13 +69,14 @@ public record KeyLookup(
     return sumBounds.entrySet().stream()
         .anyMatch(
             bound ->
-                PartitionGuard.getLivePartition(image, bound.getKey())
+                PartitionGuard.getPartitionOrSuccessor(image, bound.getKey())
                     .mayOverflowSum(bound.getValue()));
   }
 
   /** Gives the partition a bound of its sums if it lacks one, so that loads need no lookup. */
   public void awaitSumBound(WriteSchema schema, long partitionId, LongSupplier deadline) {
-    sumScanner.awaitBound(this, schema, partitionId, deadline);
+    sumScanner.awaitBound(
+        this, schema, context.getImage().catalog().rewrites().resolveId(partitionId), deadline);
   }
 
   /** Rejects each selected row that would create a key, if {@code rule} allows none. */
@@ -131,8 +134,15 @@ public record KeyLookup(
             : rule.table();
     Map<Long, Batch> batches =
         PartitionRouter.groupByExistingPartition(rule.table(), table, partitionNames, rows);
-    MetadataImage image = awaitCommittedVersions(batches.keySet(), current, deadlineNanos);
-    readRows(stored, rule, batches, image, deadlineNanos);
+    Set<Long> partitionIds =
+        batches.keySet().stream()
+            .map(current.catalog().rewrites()::resolveId)
+            .collect(Collectors.toSet());
+    MetadataImage image = awaitCommittedVersions(partitionIds, current, deadlineNanos);
+    Map<Long, Batch> successorBatches = new TreeMap<>();
+    batches.forEach(
+        (id, batch) -> successorBatches.put(image.catalog().rewrites().resolveId(id), batch));
+    readRows(stored, rule, successorBatches, image, deadlineNanos);
   }
 
   /** Merges {@code loads}, whose rows together are {@code allRows}, in order. */
@@ -247,6 +257,18 @@ public record KeyLookup(
     List<Column> columns =
         Stream.concat(keyColumns.stream(), rule.getReadColumns().stream()).toList();
 
+    new WriteSchema(
+            0,
+            rule.table().id(),
+            columns,
+            /* partial= */ true,
+            image
+                .catalog()
+                .getTable(rule.table().id())
+                .definition()
+                .getDistribution()
+                .getColumnIdsList())
+        .requireCurrent(image);
     batches.forEach(stored::addKeys);
     for (Expr predicate : KeyPredicates.matchKeys(batches, keyColumns.size())) {
       scanner.scanRows(

@@ -31,7 +31,7 @@ public final class SumBoundScanner {
   /** Blocks for one shared scan, unless the partition has a bound or {@code schema} needs none. */
   void awaitBound(KeyLookup lookup, WriteSchema schema, long partitionId, LongSupplier deadline) {
     MetadataImage image = lookup.context().getImage();
-    if (PartitionGuard.getLivePartition(image, partitionId).hasSumBound()
+    if (PartitionGuard.getPartitionOrSuccessor(image, partitionId).hasSumBound()
         || SumColumn.listColumns(schema).isEmpty()) {
       return;
     }

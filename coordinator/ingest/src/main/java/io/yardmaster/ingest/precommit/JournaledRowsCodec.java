@@ -54,8 +54,7 @@ public final class JournaledRowsCodec {
             ? new PartitionedRows(new TreeMap<>(), precommit.getLoggedRows().getRowBytes())
             : PartitionedRows.decode(
                 schema,
-                Maps.filterKeys(
-                    rows.getBatchesByPartitionIdMap(), image.partitions()::containsKey)),
+                Maps.filterKeys(rows.getBatchesByPartitionIdMap(), image::hasPartitionOrSuccessor)),
         LoadLabel.newBuilder()
             .setLabel(status.getFirstLabel())
             .setAttemptId(attemptId)

@@ -9,6 +9,8 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.rewrite.LoadTranslator;
+import io.yardmaster.ingest.rewrite.TranslatingCommitter;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.IndexWrites;
@@ -167,11 +169,30 @@ public final class PrecommitStore implements LoadCommitter {
         .thenCompose(
             rows ->
                 proposePrecommit(
-                    createCommit(load, log.getEffects(), log.getRowCountsByPartitionId())
-                        .setRows(JournaledRowsCodec.encodeRows(load.schema(), Map.of()))
-                        .setLoggedRows(rows),
-                    load,
-                    () -> commitLoggedRows(load, rows, _ -> true, stagingCommitter)))
+                        createCommit(load, log.getEffects(), log.getRowCountsByPartitionId())
+                            .setRows(JournaledRowsCodec.encodeRows(load.schema(), Map.of()))
+                            .setLoggedRows(rows),
+                        load,
+                        () ->
+                            commitLoggedRows(
+                                load,
+                                rows,
+                                _ -> true,
+                                new TranslatingCommitter(context, stagingCommitter)))
+                    .exceptionallyCompose(
+                        failure ->
+                            LoadTranslator.awaitSwitch(
+                                    context,
+                                    load.schema(),
+                                    log.getRowCountsByPartitionId().keySet(),
+                                    failure)
+                                .thenCompose(
+                                    _ ->
+                                        commitLoggedRows(
+                                            load,
+                                            rows,
+                                            _ -> true,
+                                            new TranslatingCommitter(context, this)))))
         .whenComplete(
             (result, failure) -> {
               if (failure == null && !result.duplicate()) {
@@ -210,7 +231,7 @@ public final class PrecommitStore implements LoadCommitter {
                       ErrorCode.CONFLICT, "txnId=%d has no rows left to write".formatted(txnId)));
     }
     return commitLoggedRows(
-        load, precommit.getLoggedRows(), image.partitions()::containsKey, delegate);
+        load, precommit.getLoggedRows(), image::hasPartitionOrSuccessor, delegate);
   }
 
   /** Commits {@code load} with {@code rows} in place of its own. */
@@ -263,6 +284,7 @@ public final class PrecommitStore implements LoadCommitter {
   }
 
   private CompletableFuture<Outcome> sendCommit(Commit commit, BufferedLoad load) {
+    load.schema().requireCurrent(context.getImage());
     // A sender recovers more easily from a refused first phase than from a refused second one.
     context
         .guard()

@@ -96,6 +96,16 @@ public sealed interface Chunk {
      */
     public static Rows encode(
         WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
+      schema.requireCurrent(image);
+      return new Rows(
+          rows.partitions(),
+          encodeBuckets(schema, rows, image, sequenceNumber),
+          WriteEffects.ofRows(schema, rows, image),
+          IndexWrites.ofRows(schema, rows, image));
+    }
+
+    static Map<Long, @Nullable ColumnBatch[]> encodeBuckets(
+        WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
       List<Integer> keyIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
       Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
       rows.partitions()
@@ -113,11 +123,7 @@ public sealed interface Chunk {
                 }
                 batches.put(partitionId, encoded);
               });
-      return new Rows(
-          rows.partitions(),
-          batches,
-          WriteEffects.ofRows(schema, rows, image),
-          IndexWrites.ofRows(schema, rows, image));
+      return batches;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -60,6 +61,7 @@ public final class LoadTransaction {
   /** Completes on the event loop. */
   private CompletableFuture<Void> commitPermit = CompletableFuture.allOf();
 
+  private List<JobUpdate> jobUpdates = List.of();
   private int chunkCount;
   private boolean ended;
   private PhaseTimes delayTimes = PhaseTimes.NONE;
@@ -155,6 +157,11 @@ public final class LoadTransaction {
     return abortOnFailure(writer.awaitMajority());
   }
 
+  /** Makes {@code update} a precondition and an effect of the commit (S15). */
+  void setJobUpdate(JobUpdate update) {
+    jobUpdates = List.of(update);
+  }
+
   /** Writes the last chunk and commits. */
   CompletableFuture<CommitDecision> commit(
       Chunk lastChunk, List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
@@ -246,6 +253,7 @@ public final class LoadTransaction {
     context.loop().checkThread();
     effects = effects.plus(chunk.effects());
     companions.recordChunk(chunk);
+    new RewriteLogAppender(context, schema, txnId).appendChunk(chunk);
     writeStartNanos = context.loop().nanoTime();
     writer.writeChunk(storedWrite.convertChunk(chunk), last, deadlineNanos);
     List<WrittenChunk> writtenChunks = chunk.splitByPartition(txnId, chunkCount, schema);
@@ -304,6 +312,7 @@ public final class LoadTransaction {
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
+    builder.addAllJobUpdates(jobUpdates);
     companions.describeCommit(builder);
     storedWrite.describeCommit(builder, context.getImage());
     if (!effects.sumBounds().isEmpty()) {

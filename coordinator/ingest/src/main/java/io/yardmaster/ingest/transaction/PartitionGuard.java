@@ -67,12 +67,22 @@ public final class PartitionGuard {
   /** Returns the partition, or throws the retryable error of a load that raced its removal. */
   public static Partition getLivePartition(MetadataImage image, long partitionId) {
     Partition partition = image.partitions().get(partitionId);
+    if (partition == null && image.catalog().rewrites().hasSuccessor(partitionId)) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "partitionId=%d was rewritten by ALTER TABLE during the load".formatted(partitionId));
+    }
     if (partition == null || image.catalog().recycleBin().containsKey(partitionId)) {
       throw new YardmasterException(
           ErrorCode.TRANSACTION_ABORTED,
           "partitionId=%d was dropped or truncated during the load".formatted(partitionId));
     }
     return partition;
+  }
+
+  /** Like {@link #getLivePartition}, but follows a rewrite. Not for writes, which are by id. */
+  public static Partition getPartitionOrSuccessor(MetadataImage image, long partitionId) {
+    return getLivePartition(image, image.catalog().rewrites().resolveId(partitionId));
   }
 
   /** Starts the clock for partitions that have just got a version. */

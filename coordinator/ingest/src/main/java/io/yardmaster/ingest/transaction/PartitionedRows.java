@@ -11,6 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * Validated rows. Immutable.
@@ -84,6 +86,16 @@ public record PartitionedRows(SortedMap<Long, PagedBatch> partitions, long byteC
         });
     parts.add(buffer.takeRows());
     return parts;
+  }
+
+  /** Returns the rows with other partition ids and columns, in their order. */
+  public PartitionedRows mapPages(
+      WriteSchema outputSchema, LongUnaryOperator mapId, UnaryOperator<Batch> mapRows) {
+    RowBuffer buffer = new RowBuffer(outputSchema);
+    forEachPage(
+        (partitionId, page) ->
+            buffer.appendRows(mapId.applyAsLong(partitionId), mapRows.apply(page.rows())));
+    return buffer.takeRows();
   }
 
   /** Returns the rows by partition id. A column is concatenated when it is first read. */

@@ -6,6 +6,7 @@ import io.yardmaster.admission.version.VersionRateLimiter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.rewrite.RewriteLog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -28,6 +29,7 @@ public record TransactionContext(
     PartitionGuard guard,
     VersionRateLimiter limiter,
     WriteResources writes,
+    RewriteLog rewriteLog,
     Duration commitTimeout,
     Duration publishTimeout,
     Duration precommitTimeout,
@@ -45,6 +47,7 @@ public record TransactionContext(
         new PartitionGuard(cluster.metadata(), cluster.topology(), loop),
         new VersionRateLimiter(loop, cluster.meterRegistry()),
         new WriteResources(admission),
+        new RewriteLog(cluster, admission, loop, workers),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT),

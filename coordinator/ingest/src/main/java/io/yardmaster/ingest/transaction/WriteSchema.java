@@ -2,8 +2,13 @@ package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.metadata.StoredColumns;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import java.util.List;
@@ -47,5 +52,40 @@ public record WriteSchema(
   public List<Integer> findColumnIndexes(List<Integer> columnIds) {
     List<Integer> writtenIds = Lists.transform(columns, Column::getColumnId);
     return List.copyOf(Lists.transform(columnIds, writtenIds::indexOf));
+  }
+
+  /**
+   * Returns whether a rewrite has changed the table's key, its distribution or one of the columns.
+   */
+  public boolean isOutdatedIn(MetadataImage image) {
+    Table table = image.catalog().tables().get(tableId);
+    if (table == null || !image.supports(Feature.REWRITES)) {
+      return false;
+    }
+    TableDefinition definition = table.definition();
+    for (int index = 0; index < definition.getColumnsCount(); index++) {
+      ColumnDefinition column = definition.getColumns(index);
+      if (index < definition.getKeyColumnCount()
+          ? index >= columns.size()
+              || columns.get(index).getColumnId() != column.getColumn().getColumnId()
+          : column.getFormerIdsCount() > 0
+              && columns.stream()
+                  .anyMatch(written -> column.getFormerIdsList().contains(written.getColumnId()))) {
+        return true;
+      }
+    }
+    return !distributionColumnIds.equals(definition.getDistribution().getColumnIdsList());
+  }
+
+  /**
+   * Throws {@code CONFLICT} if {@link #isOutdatedIn}. Otherwise the partitions of {@code image}
+   * take such rows, and a later switch purges those partitions.
+   */
+  public void requireCurrent(MetadataImage image) {
+    if (isOutdatedIn(image)) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "The table was rewritten by ALTER TABLE during the load. Retry the load");
+    }
   }
 }

@@ -116,6 +116,7 @@ record CatalogReplay(MetadataDelta delta) {
       ColumnDefinition earlier = previousById.get(StoredColumns.getOriginalId(column.getColumn()));
       column.clearFormerNames();
       if (earlier != null) {
+        column.clearFormerIds().addAllFormerIds(earlier.getFormerIdsList());
         Stream.concat(earlier.getFormerNamesList().stream(), Stream.of(earlier.getName()))
             .filter(name -> !currentNames.contains(name))
             .forEach(column::addFormerNames);

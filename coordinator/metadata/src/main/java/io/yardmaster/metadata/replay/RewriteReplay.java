@@ -118,12 +118,7 @@ record RewriteReplay(MetadataDelta delta) {
 
   /** Ends the rewrite of {@code job}, which has finished, if it has one. */
   void recordJobEnd(Job job) {
-    if (delta
-        .catalog
-        .rewrites()
-        .find(job.getTableId())
-        .filter(rewrite -> rewrite.getJobId() == job.getId())
-        .isPresent()) {
+    if (delta.catalog.rewrites().isRunBy(job)) {
       endRewrite(job.getTableId());
     }
   }
@@ -222,7 +217,10 @@ record RewriteReplay(MetadataDelta delta) {
       // The master builds the indexes again, whose entries have the former keys and values.
       new CompanionReplay(delta).purgeCompanions(tableId, _ -> true);
     }
-    Table table = delta.catalog.rewrites().viewTargetTable(delta.catalog.getTable(tableId));
+    Table table = delta.catalog.getTable(tableId);
+    if (rewrite.hasDefinition()) {
+      table = table.withDefinition(rewrite.getDefinition());
+    }
     if (rewrite.hasDistribution()) {
       table =
           table.withDefinition(

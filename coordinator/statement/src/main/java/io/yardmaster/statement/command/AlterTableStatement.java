@@ -31,6 +31,7 @@ import io.yardmaster.statement.definition.PartitionDecoder;
 import io.yardmaster.statement.definition.RewriteRequest;
 import io.yardmaster.statement.definition.TableProperties;
 import io.yardmaster.statement.index.IndexStatements;
+import io.yardmaster.statement.rewrite.RewriteStatements;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
@@ -81,6 +82,7 @@ public final class AlterTableStatement {
             parser,
             context.getStartTime().atZone(context.getVariables().getTimeZone()));
     Map<String, String> properties = Clauses.decodeProperties(statement.propertiesClause());
+    boolean discardsDeletedKeys = RewriteStatements.removeDiscardFlag(properties);
     properties.remove("timeout"); // A change has no deadline.
     boolean forcesRewrite = Clauses.removeFlag(properties, "rewrite", false);
     Clauses.refuseProperties(properties);
@@ -116,6 +118,7 @@ public final class AlterTableStatement {
           "%s needs a rewrite, so replication_num must change in a statement of its own",
           rewrite.get().cause());
       new RewriteStatements(context).startRewrite(name, table, rewrite.get());
+      new RewriteStatements(context).startRewrite(name, table, rewrite.get(), discardsDeletedKeys);
       return;
     }
     if (Iterables.any(

@@ -120,18 +120,8 @@ public final class CatalogListings {
         : new TableName(resolveDatabase(database, context), decodeName(name).getLast());
   }
 
-  /**
-   * A change is complete when its statement returns, so a script that polls for it finds each table
-   * finished.
-   */
   private VirtualTable listSchemaChanges(String database) {
-    return new Listing<Table>()
-        .addInteger("JobId", Table::id)
-        .addText("TableName", Table::name)
-        .addNulls(Types.DATETIME, "CreateTime FinishTime")
-        .addText("State", _ -> "FINISHED")
-        .addText("Msg", _ -> "")
-        .build(() -> listStoredTables(database));
+    return SchemaChangeListing.listChanges(context, () -> listStoredTables(database));
   }
 
   private VirtualTable listDynamicTables(String database) {

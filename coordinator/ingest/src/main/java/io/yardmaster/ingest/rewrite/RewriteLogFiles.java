@@ -1,0 +1,128 @@
+package io.yardmaster.ingest.rewrite;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.admission.SpillFile;
+import io.yardmaster.admission.SpillSpace;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.proto.RewriteLogRecord;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one coordinator's {@link RewriteLog}, in spill files. Not thread-safe. */
+final class RewriteLogFiles {
+  private static final long TARGET_FILE_BYTES = 64 << 20;
+
+  /** An entry takes about 250 bytes of the heap. */
+  private static final int MAX_ENTRY_COUNT = 50_000;
+
+  record Key(long txnId, long partitionId) {}
+
+  private static final class SharedFile {
+    final SpillFile file;
+    long byteCount;
+    int recordCount;
+
+    SharedFile(SpillFile file) {
+      this.file = file;
+    }
+  }
+
+  private record Location(SharedFile file, SpillFile.Extent extent) {}
+
+  private static final class Entry {
+    final List<Location> records = new ArrayList<>(1);
+    long rowCount;
+  }
+
+  private final SpillSpace space;
+  private final long maxBytes;
+  private final Map<Key, Entry> entries = new LinkedHashMap<>();
+  private @Nullable SharedFile lastFile;
+  private long totalBytes;
+
+  RewriteLogFiles(SpillSpace space, long maxBytes) {
+    this.space = space;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Throws if there is no space. The entry then has fewer rows than its transaction. */
+  void appendRecord(Key key, RewriteLogRecord record) {
+    if (totalBytes + record.getSerializedSize() > maxBytes || entries.size() >= MAX_ENTRY_COUNT) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The log has entryCount=%d and totalBytes=%d".formatted(entries.size(), totalBytes));
+    }
+    if (lastFile == null || lastFile.byteCount >= TARGET_FILE_BYTES) {
+      lastFile = new SharedFile(space.new QueryFiles().createFile());
+    }
+    SharedFile shared = lastFile;
+    SpillFile.Extent extent;
+    try {
+      extent = shared.file.appendBytes(record.toByteArray());
+    } catch (YardmasterException e) {
+      // Later extents would have wrong offsets after a partial write.
+      lastFile = null;
+      closeIfUnused(shared);
+      throw e;
+    }
+    shared.byteCount += extent.length();
+    shared.recordCount++;
+    totalBytes += extent.length();
+    Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+    entry.records.add(new Location(shared, extent));
+    entry.rowCount +=
+        record.getRowsList().stream().mapToLong(rows -> rows.getBatch().getRowCount()).sum();
+  }
+
+  List<Key> listKeys() {
+    return List.copyOf(entries.keySet());
+  }
+
+  long getRowCount(Key key) {
+    return getEntry(key).rowCount;
+  }
+
+  int getRecordCount(Key key) {
+    return getEntry(key).records.size();
+  }
+
+  RewriteLogRecord readRecord(Key key, int index) {
+    Location location = getEntry(key).records.get(index);
+    try {
+      return RewriteLogRecord.parseFrom(location.file().file.readBytes(location.extent()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void removeEntry(Key key) {
+    for (Location location : getEntry(key).records) {
+      location.file().recordCount--;
+      closeIfUnused(location.file());
+    }
+    entries.remove(key);
+  }
+
+  private void closeIfUnused(SharedFile shared) {
+    if (shared.recordCount == 0) {
+      shared.file.close();
+      totalBytes -= shared.byteCount;
+      if (shared.equals(lastFile)) {
+        lastFile = null;
+      }
+    }
+  }
+
+  private Entry getEntry(Key key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      throw new YardmasterException(ErrorCode.UNAVAILABLE, "The rewrite log no longer has " + key);
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,187 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a rewrite refuses, and what is left when it fails or is cancelled. */
+class RewriteTest {
+  private static final String SEQUENCE = "PROPERTIES ('function_column.sequence_col' = 'amount')";
+
+  private final LoadDatabase database = new LoadDatabase();
+  private final RewrittenTable table = new RewrittenTable(database);
+
+  @Test
+  void storedValueThatDoesNotFitFailsTheJob() {
+    createTable("UNIQUE", "");
+    database.loadRows("t", "1,0,12,1\n2,1,twelve,1");
+    List<String> definition = database.executeSql("SHOW CREATE TABLE $db.t");
+
+    database.executeSql("ALTER TABLE $db.t MODIFY COLUMN code INT");
+
+    assertThat(table.waitForEnd())
+        .contains("CANCELLED", "In the row with id=2, day=1, column code of type int", "'twelve'");
+    assertThat(database.executeSql("SHOW CREATE TABLE $db.t")).isEqualTo(definition);
+    assertThat(selectCodes()).containsExactly("[12]", "[twelve]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadedValueThatDoesNotFitFailsTheJobAndNotTheLoad(boolean isTwoPhase) {
+    createTable("UNIQUE", "");
+    table.startWithoutSwitch("MODIFY COLUMN code INT");
+
+    database.loadRows("t", "5,0,,1", "label:unfit", "two_phase_commit:" + isTwoPhase);
+    table.allowSwitch();
+
+    assertThat(table.waitForEnd()).contains("CANCELLED", "id=5, day=0");
+    if (isTwoPhase) {
+      database.commitLabel("unfit");
+    }
+    assertThat(selectCodes()).containsExactly("[]");
+  }
+
+  @Test
+  void valueOfDeletedRowNeedNotFit() {
+    createTable("UNIQUE", "");
+    database.loadRows("t", "1,0,12,1\n2,0,13,1");
+    table.startWithoutSwitch("MODIFY COLUMN code INT");
+
+    database.loadRows("t", "1,0,gone,1", "merge_type:DELETE");
+    table.allowSwitch();
+
+    table.waitUntilFinished();
+    assertThat(selectCodes()).containsExactly("[13]");
+  }
+
+  @Test
+  void keysThatWouldMergeFailTheJob() {
+    database.executeSql(
+        "CREATE TABLE $db.t (id VARCHAR(9), v INT) UNIQUE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2");
+    database.loadRows("t", "1,1\n01,2");
+
+    database.executeSql("ALTER TABLE $db.t MODIFY COLUMN id INT");
+
+    assertThat(table.waitForEnd()).contains("CANCELLED", "'01' exactly");
+  }
+
+  @Test
+  void deletedKeysWithSequenceValuesNeedTheProperty() {
+    createTable("UNIQUE", SEQUENCE);
+    database.loadRows("t", "1,0,a,5\n2,0,b,5");
+    database.executeSql("DELETE FROM $db.t WHERE id = 1");
+    String change = "DISTRIBUTED BY HASH (id) BUCKETS 7";
+
+    assertThatThrownBy(() -> database.executeSql("ALTER TABLE $db.t " + change))
+        .hasMessageContaining("Partition 'p0' may have deleted keys");
+
+    table.rewrite(change + " PROPERTIES ('discard_deleted_keys' = 'true')");
+    assertThat(selectCodes()).containsExactly("[b]");
+  }
+
+  @Test
+  void deletionAfterTheCopyStillRejectsAnOlderUpdate() {
+    createTable("UNIQUE", SEQUENCE);
+    database.loadRows("t", "1,0,a,5\n2,0,b,5");
+    table.startWithoutSwitch("ADD COLUMN region INT KEY DEFAULT '1'");
+    database.loadRows("t", "1,0,a,6", "merge_type:DELETE");
+    table.allowSwitch();
+    table.waitUntilFinished();
+
+    database.loadRows("t", "1,0,older,5", "columns:id,day,code,amount");
+
+    assertThat(selectCodes()).containsExactly("[b]");
+  }
+
+  @Test
+  void deletionBeforeTheCopyOfItsPartitionFailsTheJob() {
+    createTable("UNIQUE", SEQUENCE);
+    database.loadRows("t", "1,0,a,5\n2,1,b,5");
+    table.startWithoutSwitch("DISTRIBUTED BY HASH (id) BUCKETS 7");
+
+    database.loadRows("t", "2,1,b,6", "merge_type:DELETE");
+    table.allowSwitch();
+
+    assertThat(table.waitForEnd()).contains("CANCELLED", "Partition 'p1' may have deleted keys");
+  }
+
+  @Test
+  void cancelledRewriteLeavesTheTableAsItWas() {
+    createTable("DUPLICATE", "");
+    database.loadRows("t", "1,0,12,1");
+    List<String> definition = database.executeSql("SHOW CREATE TABLE $db.t");
+    table.startWithoutSwitch("ORDER BY (code)");
+    assertThatThrownBy(() -> database.executeSql("ALTER TABLE $db.t ADD COLUMN extra INT"))
+        .hasMessageContaining("is being rewritten by jobId");
+    assertThatThrownBy(() -> database.executeSql("ALTER TABLE $db.t ORDER BY (amount)"))
+        .hasMessageContaining("is being rewritten by jobId");
+
+    database.executeSql("CANCEL ALTER TABLE COLUMN FROM $db.t");
+
+    table.allowSwitch();
+    assertThat(table.waitForEnd()).contains("CANCELLED", "Cancelled by root");
+    assertThat(database.executeSql("SHOW CREATE TABLE $db.t")).isEqualTo(definition);
+    table.rewrite("ORDER BY (amount)");
+    assertThat(database.executeSql("SELECT * FROM $db.t")).containsExactly("[1, 1, 0, 12]");
+  }
+
+  @Test
+  void columnsAreAddedAndDroppedDuringAChangeOfBuckets() {
+    createTable("UNIQUE", "");
+    database.loadRows("t", "1,0,a,5\n2,1,b,5");
+    table.startWithoutSwitch("PARTITIONS (p0) DISTRIBUTED BY HASH (id) BUCKETS 7");
+
+    database.executeSql("ALTER TABLE $db.t ADD COLUMN extra INT DEFAULT '3'");
+    database.loadRows("t", "3,0,c,5,4");
+    database.executeSql("ALTER TABLE $db.t DROP COLUMN amount");
+    table.allowSwitch();
+
+    table.waitUntilFinished();
+    assertThat(database.executeSql("SELECT * FROM $db.t ORDER BY id"))
+        .containsExactly("[1, 0, a, 3]", "[2, 1, b, 3]", "[3, 0, c, 4]");
+    assertThat(database.executeSql("SHOW PARTITIONS FROM $db.t WHERE Buckets = 7"))
+        .singleElement()
+        .asString()
+        .contains("p0");
+  }
+
+  @Test
+  void openPartialUpdateFindsItsKeysAfterTheSwitch() throws IOException {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, code VARCHAR(9), required INT NOT NULL) UNIQUE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2");
+    database.loadRows("t", "1,a,1\n2,b,2");
+
+    JsonNode reply =
+        database.sendLoadAroundActions(
+            "t",
+            List.of("1,x", "2,y"),
+            List.of(() -> table.rewrite("DISTRIBUTED BY HASH (id) BUCKETS 7")),
+            "column_separator:,",
+            "columns:id,code",
+            "partial_columns:true");
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
+    assertThat(database.executeSql("SELECT * FROM $db.t ORDER BY id"))
+        .containsExactly("[1, x, 1]", "[2, y, 2]");
+  }
+
+  private void createTable(String keyModel, String properties) {
+    database.executeSql(
+        """
+        CREATE TABLE $db.t (id INT, day INT NOT NULL, code VARCHAR(20), amount BIGINT) %s KEY (id, day)
+        PARTITION BY LIST (day) (PARTITION p0 VALUES IN (0), PARTITION p1 VALUES IN (1))
+        DISTRIBUTED BY HASH (id) BUCKETS 3 %s
+        """
+            .formatted(keyModel, properties));
+  }
+
+  private List<String> selectCodes() {
+    return database.executeSql("SELECT code FROM $db.t ORDER BY id");
+  }
+}
