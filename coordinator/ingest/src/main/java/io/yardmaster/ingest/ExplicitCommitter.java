@@ -112,6 +112,9 @@ final class ExplicitCommitter {
       try {
         decision = writeAndCommit(List.of(member));
       } catch (YardmasterException e) {
+        if (e.getCode() == ErrorCode.CONFLICT && attempt < MAX_ATTEMPT_COUNT) {
+          continue; // The switch of a rewrite has overtaken it.
+        }
         return CompletableFuture.failedFuture(e);
       }
       Optional<CompletableFuture<LoadResult>> result = decision.findResult(member.label());

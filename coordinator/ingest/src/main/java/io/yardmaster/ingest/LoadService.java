@@ -160,9 +160,12 @@ public final class LoadService {
         request,
         label,
         partLookup,
-        load ->
-            new ValidatingLoadWriter(partLookup, load.schema(), load.options(), Optional.empty())
-                .commit(load.rows(), load.label(), load::deadlineNanos));
+        new TranslatingCommitter(
+            partLookup.context(),
+            load ->
+                new ValidatingLoadWriter(
+                        partLookup, load.schema(), load.options(), Optional.empty())
+                    .commit(load.rows(), load.label(), load::deadlineNanos)));
   }
 
   /** Starts a transaction of several statements, which the caller must close. */

@@ -54,6 +54,7 @@ final class RepeatableLoadWriter {
     // In this order, a rewrite that starts meanwhile finds the load either registered or copied.
     unblockSwitch = context.rewriteLog().registerUnrepeatableLoad(schema.tableId());
     if (options.readVersions().isEmpty()
+        && context.canRepeatWrites()
         && context.getImage().catalog().rewrites().find(schema.tableId()).isPresent()) {
       try {
         copy = new SpilledRows(memory.createSpillFile(), schema, _ -> 1);

@@ -52,6 +52,7 @@ public final class LoadTranslator {
     YardmasterException failure = YardmasterException.from(thrown);
     MetadataImage known = context.getImage();
     if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        || !context.canRepeatWrites()
         || (known.catalog().rewrites().find(schema.tableId()).isEmpty()
             && !isOutdated(schema, partitionIds, known))) {
       return CompletableFuture.failedFuture(failure);

@@ -62,10 +62,16 @@ public record TransactionContext(
         guard,
         limiter,
         writes,
+        rewriteLog,
         commitTimeout,
         publishTimeout,
         precommitTimeout,
         otherSink);
+  }
+
+  /** Returns false if all transactions get the same txn_id, which must have one content (S4). */
+  public boolean canRepeatWrites() {
+    return sink instanceof CommitSink.Direct;
   }
 
   public MetadataImage getImage() {
