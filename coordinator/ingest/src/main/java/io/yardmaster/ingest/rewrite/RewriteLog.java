@@ -20,7 +20,7 @@ import io.yardmaster.ingest.proto.ListRewriteLogRequest;
 import io.yardmaster.ingest.proto.ReadRewriteLogRequest;
 import io.yardmaster.ingest.proto.RewriteLogEntry;
 import io.yardmaster.ingest.proto.RewriteLogRecord;
-import io.yardmaster.ingest.rewrite.RewriteLogFiles.Key;
+import io.yardmaster.ingest.rewrite.RewriteLogFiles.EntryKey;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -99,7 +99,7 @@ public final class RewriteLog {
     fileExecutor.execute(
         () -> {
           try {
-            records.forEach(record -> files.appendRecord(new Key(txnId, partitionId), record));
+            records.forEach(record -> files.appendRecord(new EntryKey(txnId, partitionId), record));
           } catch (YardmasterException e) {
             logger.warn("Cannot log txnId={} for a rewrite: {}", txnId, e.getMessage());
           } finally {
@@ -163,7 +163,8 @@ public final class RewriteLog {
     return CompletableFuture.supplyAsync(
         () ->
             files.readRecord(
-                new Key(request.getTxnId(), request.getPartitionId()), request.getRecordIndex()),
+                new EntryKey(request.getTxnId(), request.getPartitionId()),
+                request.getRecordIndex()),
         fileExecutor);
   }
 
@@ -177,7 +178,7 @@ public final class RewriteLog {
                   ListRewriteLogReply.newBuilder()
                       .setHasUnrepeatableLoad(
                           unrepeatableLoadsByTableId.contains(request.getTableId()));
-              for (Key key : files.listKeys()) {
+              for (EntryKey key : files.listKeys()) {
                 if (request.containsAppliedVersions(key.partitionId())) {
                   describeOrRemove(key, request.getAppliedVersionsOrThrow(key.partitionId()))
                       .ifPresent(reply::addEntries);
@@ -189,7 +190,7 @@ public final class RewriteLog {
   }
 
   /** Returns nothing for an undecided transaction, and removes an entry that is of no use. */
-  private Optional<RewriteLogEntry> describeOrRemove(Key key, long appliedVersion) {
+  private Optional<RewriteLogEntry> describeOrRemove(EntryKey key, long appliedVersion) {
     TransactionStatus status = cluster.metadata().getTransaction(key.txnId());
     if (status.getState() == TransactionState.UNKNOWN
         || status.getState() == TransactionState.PRECOMMITTED) {
@@ -232,7 +233,7 @@ public final class RewriteLog {
   private void removeOrphanedEntries() {
     isCleanupScheduled = false;
     MetadataImage image = cluster.metadata().getImage();
-    for (Key key : files.listKeys()) {
+    for (EntryKey key : files.listKeys()) {
       Partition source = image.partitions().get(key.partitionId());
       if (source != null && image.catalog().rewrites().hasTarget(source.tableId(), source.id())) {
         scheduleCleanup();

@@ -20,7 +20,7 @@ final class RewriteLogFiles {
   /** An entry takes about 250 bytes of the heap. */
   private static final int MAX_ENTRY_COUNT = 50_000;
 
-  record Key(long txnId, long partitionId) {}
+  record EntryKey(long txnId, long partitionId) {}
 
   private static final class SharedFile {
     final SpillFile file;
@@ -41,7 +41,7 @@ final class RewriteLogFiles {
 
   private final SpillSpace space;
   private final long maxBytes;
-  private final Map<Key, Entry> entries = new LinkedHashMap<>();
+  private final Map<EntryKey, Entry> entries = new LinkedHashMap<>();
   private @Nullable SharedFile lastFile;
   private long totalBytes;
 
@@ -51,7 +51,7 @@ final class RewriteLogFiles {
   }
 
   /** Throws if there is no space. The entry then has fewer rows than its transaction. */
-  void appendRecord(Key key, RewriteLogRecord record) {
+  void appendRecord(EntryKey key, RewriteLogRecord record) {
     if (totalBytes + record.getSerializedSize() > maxBytes || entries.size() >= MAX_ENTRY_COUNT) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -79,19 +79,19 @@ final class RewriteLogFiles {
         record.getRowsList().stream().mapToLong(rows -> rows.getBatch().getRowCount()).sum();
   }
 
-  List<Key> listKeys() {
+  List<EntryKey> listKeys() {
     return List.copyOf(entries.keySet());
   }
 
-  long getRowCount(Key key) {
+  long getRowCount(EntryKey key) {
     return getEntry(key).rowCount;
   }
 
-  int getRecordCount(Key key) {
+  int getRecordCount(EntryKey key) {
     return getEntry(key).records.size();
   }
 
-  RewriteLogRecord readRecord(Key key, int index) {
+  RewriteLogRecord readRecord(EntryKey key, int index) {
     Location location = getEntry(key).records.get(index);
     try {
       return RewriteLogRecord.parseFrom(location.file().file.readBytes(location.extent()));
@@ -100,7 +100,7 @@ final class RewriteLogFiles {
     }
   }
 
-  void removeEntry(Key key) {
+  void removeEntry(EntryKey key) {
     for (Location location : getEntry(key).records) {
       location.file().recordCount--;
       closeIfUnused(location.file());
@@ -118,7 +118,7 @@ final class RewriteLogFiles {
     }
   }
 
-  private Entry getEntry(Key key) {
+  private Entry getEntry(EntryKey key) {
     Entry entry = entries.get(key);
     if (entry == null) {
       throw new YardmasterException(ErrorCode.UNAVAILABLE, "The rewrite log no longer has " + key);
