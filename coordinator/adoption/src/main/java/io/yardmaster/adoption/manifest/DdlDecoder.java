@@ -108,10 +108,7 @@ final class DdlDecoder {
         .setName(line.name())
         .setBucketCount(line.tablets().size())
         .setReplicationFactor(line.targetReplicationNum())
-    return partition
         .addAllFormerIds(line.formerIds())
-        .setName(line.name())
-        .setBucketCount(line.tablets().size())
         .build();
   }
 

@@ -242,6 +242,7 @@ final class ManifestDecoder {
         ManifestLine.LATEST_FORMAT_VERSION);
     checkFormat(
         !line.columnLineages().isEmpty(), "column_lineages", ManifestLine.LATEST_FORMAT_VERSION);
+    checkFormat(
         !line.formerColumnIds().isEmpty(), "former_column_ids", ManifestLine.LATEST_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());

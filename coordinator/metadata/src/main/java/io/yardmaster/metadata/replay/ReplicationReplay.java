@@ -67,6 +67,7 @@ record ReplicationReplay(MetadataDelta delta) {
 
   private void checkFactor(Table table, int factor) {
     requireFeature("Changing replication_num of table '%s'".formatted(table.name()));
+    new RewriteReplay(delta).requireNoRewrite(table);
     long nodeCount =
         delta.nodes.values().stream().filter(node -> !node.getDecommissioning()).count();
     require(

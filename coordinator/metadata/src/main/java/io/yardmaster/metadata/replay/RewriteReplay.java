@@ -235,7 +235,7 @@ record RewriteReplay(MetadataDelta delta) {
                 .build());
   }
 
-  private void requireNoRewrite(Table table) {
+  void requireNoRewrite(Table table) {
     Optional<Rewrite> rewrite = delta.catalog.rewrites().find(table.id());
     require(
         rewrite.isEmpty(),

@@ -117,7 +117,7 @@ public final class AlterTableStatement {
               && definition.getReplicationFactor() == table.definition().getReplicationFactor(),
           "%s needs a rewrite, so replication_num must change in a statement of its own",
           rewrite.get().cause());
-      new RewriteStatements(context).startRewrite(name, table, rewrite.get());
+
       new RewriteStatements(context).startRewrite(name, table, rewrite.get(), discardsDeletedKeys);
       return;
     }

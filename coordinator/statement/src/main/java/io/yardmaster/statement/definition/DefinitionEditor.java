@@ -70,6 +70,10 @@ public final class DefinitionEditor {
   private final List<String> rewriteCauses = new ArrayList<>();
   private List<String> rewrittenPartitionNames = List.of();
   private boolean changesBuckets;
+
+  /** That is done one partition at a time, and so keeps the stored types. */
+  private boolean changesOnlyBucketCount;
+
   private OptionalInt partitionReplicationFactor = OptionalInt.empty();
 
   public DefinitionEditor(TableDefinition definition, SqlTextParser parser, ZonedDateTime now) {
@@ -90,7 +94,7 @@ public final class DefinitionEditor {
     for (int index = 0; index < table.getColumnsCount(); index++) {
       ColumnDefinition.Builder column = table.getColumnsBuilder(index);
       if (StoredColumns.isWidened(column.getColumn())
-          && (forcesRewrite || !rewriteCauses.isEmpty())
+          && (forcesRewrite || rewriteCauses.size() > (changesOnlyBucketCount ? 1 : 0))
           && rewrittenPartitionNames.isEmpty()) {
         rewriteCauses.add(
             "Converting the stored values of column '%s'".formatted(column.getName()));
@@ -416,6 +420,8 @@ public final class DefinitionEditor {
                     .getColumnIdsList()
                     .equals(table.getDistribution().getColumnIdsList())),
         "DISTRIBUTED BY for named partitions can change only their bucket count, in a statement of its own");
+    changesOnlyBucketCount =
+        distribution.getColumnIdsList().equals(table.getDistribution().getColumnIdsList());
     table.setDistribution(distribution);
     changesBuckets = true;
     rewriteCauses.add("Changing the distribution of existing partitions");

@@ -53,7 +53,7 @@ final class RewriteChecks {
             || aggregation == Aggregation.MAX
             || (definition.hasSequenceColumnId() && definition.getSequenceColumnId() == columnId);
     boolean becomesBoolean = toType.equals(Types.BOOLEAN) && !fromType.equals(Types.BOOLEAN);
-    if (aggregation == Aggregation.SUM) {
+    if (aggregation == Aggregation.SUM && !fromType.equals(toType)) {
       throw createUnsupportedError(
           "This change of SUM column '%s', whose loaded values are no longer stored,"
               .formatted(from.getName()));

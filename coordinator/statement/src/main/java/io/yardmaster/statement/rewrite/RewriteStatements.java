@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
@@ -139,7 +140,8 @@ public record RewriteStatements(StatementContext context) {
 
       if (sourceId != columnId) {
         RewriteChecks.checkConversion(table, source, column.build());
-        column.addFormerIds(sourceId);
+        StoredColumns.listGenerations(source.getColumn())
+            .forEach(generation -> column.addFormerIds(generation.getColumnId()));
       }
     }
     return rewrite.setDefinition(target).build();
