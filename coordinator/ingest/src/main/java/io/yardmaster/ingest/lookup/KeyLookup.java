@@ -257,18 +257,12 @@ public record KeyLookup(
     List<Column> columns =
         Stream.concat(keyColumns.stream(), rule.getReadColumns().stream()).toList();
 
-    new WriteSchema(
-            0,
-            rule.table().id(),
-            columns,
-            /* partial= */ true,
-            image
-                .catalog()
-                .getTable(rule.table().id())
-                .definition()
-                .getDistribution()
-                .getColumnIdsList())
-        .requireCurrent(image);
+    // A scan would read the defaults of columns that a rewrite has replaced. Buckets do not matter.
+    image
+        .catalog()
+        .findTable(rule.table().id())
+        .ifPresent(
+            table -> WriteSchema.ofAllColumns(table).withColumns(columns).requireCurrent(image));
     batches.forEach(stored::addKeys);
     for (Expr predicate : KeyPredicates.matchKeys(batches, keyColumns.size())) {
       scanner.scanRows(

@@ -38,6 +38,10 @@ public record WriteSchema(
     return of(table, table.definition().getColumnsList(), /* partial= */ false);
   }
 
+  public WriteSchema withColumns(List<Column> otherColumns) {
+    return new WriteSchema(databaseId, tableId, otherColumns, partial, distributionColumnIds);
+  }
+
   public List<DataType> getTypes() {
     return Lists.transform(columns, Column::getType);
   }
