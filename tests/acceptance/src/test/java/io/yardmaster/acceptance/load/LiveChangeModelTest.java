@@ -45,7 +45,7 @@ class LiveChangeModelTest {
           new ValueType("BIGINT", 1_000_000),
           new ValueType(WIDEST_TYPE, 1_000_000));
 
-  private enum Model {
+  enum Model {
     APPEND("DUPLICATE", "", ""),
     UPSERT("UNIQUE", "", "DEFAULT '7'"),
     UPSERT_NOT_NULL("UNIQUE", "", "NOT NULL"),
@@ -64,7 +64,7 @@ class LiveChangeModelTest {
   }
 
   /** Decides whether a load is buffered or streamed, and where a pre-commit waits. */
-  private enum Size {
+  enum Size {
     JOURNALED(1),
     LOGGED(1_000),
     STAGED(LoadDatabase.STREAMED_ROW_COUNT / KEY_COUNT);
@@ -115,13 +115,14 @@ class LiveChangeModelTest {
     this.model = model;
     random =
         new Random(
-            List.of(model.ordinal(), size.ordinal(), isPartial).hashCode()
+            List.of(model.name(), size.name(), isPartial).hashCode()
                 + Long.getLong("yardmaster.alterSeed", 0));
     createTable("t", getType().name());
     createTable("model", WIDEST_TYPE);
     List<Position> positions = new ArrayList<>(List.of(Position.values()));
     // The first widening adds the marker, so each position should come first in some case.
-    Collections.rotate(positions, model.ordinal() + size.ordinal());
+    Collections.rotate(
+        positions, List.of(Model.values()).indexOf(model) + List.of(Size.values()).indexOf(size));
     loadRows(drawLines(false), describeLoad(false));
     for (Position position : positions) {
       writeRandomRows();
