@@ -1,5 +1,14 @@
 package io.yardmaster.master.scale;
 
+import io.yardmaster.metadata.proto.TableDefinition;
+import java.util.stream.LongStream;
+import java.util.Queue;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import io.yardmaster.protocol.TypeKind;
+import io.yardmaster.protocol.ReplicaInfo;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -55,6 +64,8 @@ public final class SyntheticJournal {
 
   private boolean hasTabletCounters;
   private int columnCount;
+  private boolean hasProductionTables;
+  private final Queue<Long> nextNodeIds = new ArrayDeque<>();
 
   public SyntheticJournal(MetadataStateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -72,6 +83,11 @@ public final class SyntheticJournal {
   /** Sets the columns of later tables, which have none by default. */
   public void setColumnCount(int count) {
     columnCount = count;
+  }
+
+  /** Gives later tables daily dynamic partitions, and a placement that needs no rebalancing. */
+  void useProductionTables() {
+    hasProductionTables = true;
   }
 
   /** Places each {@code groupSize} buckets on random nodes. 1 is the costliest case. */
@@ -104,23 +120,25 @@ public final class SyntheticJournal {
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
         int slot = layout.findSlot(bucket, nodeId);
         if (slot >= 0) {
-          long version = partition.getVisibleTabletVersion(bucket);
-          report
-              .addReplicasBuilder()
-              .setTableId(partition.tableId())
-              .setPartitionId(partition.getStoragePartitionId(bucket))
-              .setTabletId(layout.getTabletId(bucket))
-              .setReplicaId(layout.getReplicaId(slot))
-              .setContiguousVersion(version)
-              .setMaxVersion(version)
-              .setCompactionLimit(version)
-              .setRowsetCount(3)
-              .setRowCount(25_000_000)
-              .setSizeBytes(2_000_000_000);
+          report.addReplicas(describeReplica(partition, bucket, slot).setRowCount(25_000_000));
         }
       }
     }
     return report;
+  }
+
+  static ReplicaInfo.Builder describeReplica(Partition partition, int bucket, int slot) {
+    long version = partition.getVisibleTabletVersion(bucket);
+    return ReplicaInfo.newBuilder()
+        .setTableId(partition.tableId())
+        .setPartitionId(partition.getStoragePartitionId(bucket))
+        .setTabletId(partition.layout().getTabletId(bucket))
+        .setReplicaId(partition.layout().getReplicaId(slot))
+        .setContiguousVersion(version)
+        .setMaxVersion(version)
+        .setCompactionLimit(version)
+        .setRowsetCount(3)
+        .setSizeBytes(2_000_000_000);
   }
 
   /** Applies the two entries of one load: its commit, and its visibility. */
@@ -129,6 +147,15 @@ public final class SyntheticJournal {
   }
 
   public void applyLoad(Partition partition, String label, List<Integer> buckets) {
+    long journalIndex = stateMachine.getImage().journalIndex();
+    Commit commit = createCommit(partition, label, buckets);
+    applyRecord(JournalRecord.newBuilder().setCommit(commit));
+    Visible.Builder visible =
+        Visible.newBuilder().setTxnId(commit.getTxnId()).setObservedJournalIndex(journalIndex);
+    applyRecord(JournalRecord.newBuilder().setVisible(visible));
+  }
+
+  Commit createCommit(Partition partition, String label, List<Integer> buckets) {
     MetadataImage image = stateMachine.getImage();
     Commit.Builder commit =
         Commit.newBuilder().setTxnId(nextTxnId++).setTableId(partition.tableId());
@@ -153,12 +180,7 @@ public final class SyntheticJournal {
                     .addNodeIds(node.getId())
                     .addIncarnationHashes(
                         StagedAcknowledgments.hashIncarnation(node.getIncarnationId())));
-    applyRecord(JournalRecord.newBuilder().setCommit(commit));
-    Visible.Builder visible =
-        Visible.newBuilder()
-            .setTxnId(commit.getTxnId())
-            .setObservedJournalIndex(image.journalIndex());
-    applyRecord(JournalRecord.newBuilder().setVisible(visible));
+    return commit.build();
   }
 
   public void createTable(int partitionCount, int bucketCount, int nodeCount, int groupSize) {
@@ -179,7 +201,12 @@ public final class SyntheticJournal {
           .getColumnBuilder()
           .setColumnId(id);
     }
-    for (int day = 0; day < partitionCount; day++) {
+    long firstDay = 0;
+    if (hasProductionTables) {
+      addDynamicPartitioning(table.getDefinitionBuilder());
+      firstDay = LocalDate.now(ZoneOffset.UTC).toEpochDay() + 6 - partitionCount;
+    }
+    for (long day = firstDay; day < firstDay + partitionCount; day++) {
       table
           .addPartitionsBuilder()
           .setName("p%08d".formatted(day))
@@ -192,8 +219,7 @@ public final class SyntheticJournal {
               .setTabletCounters(hasTabletCounters)
               .setReplicationFactor(REPLICATION_FACTOR);
       for (int bucket = 0; bucket < bucketCount; bucket += groupSize) {
-        List<Long> nodeIds =
-            random.longs(1, nodeCount + 1L).distinct().limit(REPLICATION_FACTOR).boxed().toList();
+        List<Long> nodeIds = chooseNodes(nodeCount);
         Collections.nCopies(Math.min(groupSize, bucketCount - bucket), nodeIds)
             .forEach(placement::addAllNodeIds);
       }
@@ -203,6 +229,35 @@ public final class SyntheticJournal {
         .getReplicasCreatedBuilder()
         .addAllPartitionIds(applyCommand(record).getPartitionIdsList());
     applyRecord(created);
+  }
+
+  private static void addDynamicPartitioning(TableDefinition.Builder definition) {
+    int columnId = definition.getColumnsCount();
+    definition.getPartitioningBuilder().addColumnIds(columnId);
+    definition
+        .putProperties("dynamic_partition.time_unit", "DAY")
+        .putProperties("dynamic_partition.prefix", "p")
+        .putProperties("dynamic_partition.start", "-90")
+        .putProperties("dynamic_partition.end", "3")
+        .addColumnsBuilder()
+        .setName("day")
+        .getColumnBuilder()
+        .setColumnId(columnId)
+        .getTypeBuilder()
+        .setKind(TypeKind.DATE);
+  }
+
+  private List<Long> chooseNodes(int nodeCount) {
+    if (!hasProductionTables) {
+      return random.longs(1, nodeCount + 1L).distinct().limit(REPLICATION_FACTOR).boxed().toList();
+    }
+    if (nextNodeIds.size() < REPLICATION_FACTOR) {
+      List<Long> nodeIds = new ArrayList<>(LongStream.rangeClosed(1, nodeCount).boxed().toList());
+      Collections.shuffle(nodeIds, random);
+      nextNodeIds.clear();
+      nextNodeIds.addAll(nodeIds);
+    }
+    return IntStream.range(0, REPLICATION_FACTOR).mapToObj(_ -> nextNodeIds.remove()).toList();
   }
 
   @CanIgnoreReturnValue
