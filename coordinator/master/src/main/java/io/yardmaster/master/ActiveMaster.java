@@ -215,8 +215,8 @@ final class ActiveMaster implements MemberService {
     }
   }
 
-  /** Called on an I/O thread. */
-  void acceptReport(EncodedReport report) {
-    masterContext.execute(() -> reports.acceptReport(report));
+  /** Called on an I/O thread. Returns false if the node must send the report again. */
+  boolean acceptReport(EncodedReport report) {
+    return reports.acceptReport(report);
   }
 }

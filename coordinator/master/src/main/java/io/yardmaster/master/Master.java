@@ -340,11 +340,7 @@ public final class Master implements LeadershipListener {
 
   private Status acceptReport(EncodedReport report) {
     ActiveMaster master = activeMaster;
-    if (master == null) {
-      return Status.BUSY;
-    }
-    master.acceptReport(report);
-    return Status.OK;
+    return master != null && master.acceptReport(report) ? Status.OK : Status.BUSY;
   }
 
   static void refuseAsNotMaster(CompletableFuture<?> reply) {

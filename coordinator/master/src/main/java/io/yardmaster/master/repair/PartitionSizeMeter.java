@@ -1,5 +1,7 @@
 package io.yardmaster.master.repair;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
@@ -55,43 +57,37 @@ final class PartitionSizeMeter {
     }
   }
 
-  private final Map<Long, Measurement> measurementsByPartitionId = new HashMap<>();
-  private long prunedNextId;
+  private final Long2ObjectMap<Measurement> measurementsByPartitionId =
+      new Long2ObjectOpenHashMap<>();
+  private final PartitionSizes.Builder changedSizes = PartitionSizes.newBuilder();
 
-  /** Returns the sizes that this report completes and that differ from those in {@code image}. */
-  PartitionSizes addReport(MetadataImage image, List<ReplicaInfo> replicas) {
-    // The map grows only with new partitions, each of which allocates an id.
-    if (image.nextId() != prunedNextId) {
-      measurementsByPartitionId.keySet().removeIf(id -> !image.partitions().containsKey(id));
-      prunedNextId = image.nextId();
-    }
-    PartitionSizes.Builder changedSizes = PartitionSizes.newBuilder();
-    for (ReplicaInfo replica : replicas) {
-      Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
-      if (partition != null) {
-        addReplica(partition, replica)
-            .filter(size -> !partition.statistics().withSize(size).equals(partition.statistics()))
-            .ifPresent(changedSizes::addSizes);
-      }
-    }
-    return changedSizes.build();
+  /** Returns the sizes that were completed since the last call, and differ from the image's. */
+  PartitionSizes takeChangedSizes() {
+    PartitionSizes sizes = changedSizes.build();
+    changedSizes.clear();
+    return sizes;
   }
 
-  private Optional<PartitionSizes.Size> addReplica(Partition partition, ReplicaInfo replica) {
-    int bucket = partition.layout().findBucket(replica.getTabletId());
-    if (bucket < 0
-        || !isFirstVoter(partition.layout(), bucket, replica)
+  void addReplica(Partition partition, int bucket, ReplicaInfo replica) {
+    if (!isFirstVoter(partition.layout(), bucket, replica)
         || replica.getCorrupt()
         || replica.getMaxVersion() > partition.getVisibleTabletVersion(bucket)) {
-      return Optional.empty();
+      return;
     }
     Measurement measurement =
-        measurementsByPartitionId.computeIfAbsent(partition.id(), _ -> new Measurement(partition));
-    if (!measurement.addTablet(bucket, replica)) {
-      return Optional.empty();
+        measurementsByPartitionId.computeIfAbsent(
+            partition.id(), (long _) -> new Measurement(partition));
+    if (measurement.addTablet(bucket, replica)) {
+      removePartition(partition.id());
+      PartitionSizes.Size size = measurement.toSize(partition.statistics());
+      if (!partition.statistics().withSize(size).equals(partition.statistics())) {
+        changedSizes.addSizes(size);
+      }
     }
-    measurementsByPartitionId.remove(partition.id());
-    return Optional.of(measurement.toSize(partition.statistics()));
+  }
+
+  void removePartition(long partitionId) {
+    measurementsByPartitionId.remove(partitionId);
   }
 
   /** Replicas compact independently. Measuring always the same one keeps an idle journal idle. */

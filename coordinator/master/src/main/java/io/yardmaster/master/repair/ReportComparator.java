@@ -1,92 +1,91 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.metadata.MapDifferences;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.ReplicaInfo;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
 /**
- * Compares reports with images in time proportional to the report, and not to the cluster. It looks
- * up each reported replica, and scans the image for missing ones only if the node may have more
- * than it reported. journal/metadata-scale.md has the measurements.
+ * Compares reports with images, in time proportional to the node's partitions and not to the
+ * cluster. journal/master-background-work.md has the measurements.
  *
  * <p>Used by one thread at a time, with images in journal order.
  */
 final class ReportComparator {
-  /** By node id: at least the number of replicas that the latest image places there. */
-  private final Long2IntOpenHashMap replicaCountBounds = new Long2IntOpenHashMap();
+  private final PartitionSizeMeter sizeMeter;
 
-  private long countedJournalIndex = -1;
-  private long countedNextId = -1;
+  /** Those of {@link #previousImage}, whose tree takes a dozen cache misses for a look-up. */
+  private final Long2ObjectMap<Partition> partitionsById = new Long2ObjectOpenHashMap<>();
 
-  /** Compares a node's full replica list with {@code image}. */
-  ReportDifferences compareReport(MetadataImage image, long nodeId, List<ReplicaInfo> replicas) {
-    ReportDifferences differences = new ReportDifferences();
-    LongSet matchedReplicaIds = new LongOpenHashSet(replicas.size());
+  private MetadataImage previousImage = MetadataImage.EMPTY;
+
+  /** {@code sizeMeter} gets each reported replica that the image has. */
+  ReportComparator(PartitionSizeMeter sizeMeter) {
+    this.sizeMeter = sizeMeter;
+  }
+
+  /** Compares a node's full replica list with the image of {@code index}. */
+  ReportDifferences compareReport(ReplicaIndex index, long nodeId, List<ReplicaInfo> replicas) {
+    updatePartitions(index.getImage());
+    Long2ObjectMap<ReplicaInfo> unmatchedReplicas = new Long2ObjectOpenHashMap<>(replicas.size());
     for (ReplicaInfo replica : replicas) {
-      Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
-      int bucket = partition == null ? -1 : findBucket(partition.layout(), nodeId, replica);
-      if (partition == null || bucket < 0) {
-        differences.unplacedReplicas().add(replica);
-      } else {
-        matchedReplicaIds.add(replica.getReplicaId());
-        differences.compareReplica(partition, bucket, replica);
-      }
+      unmatchedReplicas.put(replica.getTabletId(), replica);
     }
-    raiseBounds(image);
-    if (matchedReplicaIds.size() < replicaCountBounds.get(nodeId)) {
-      int missingCount = addMissingReplicas(image, nodeId, matchedReplicaIds, differences);
-      replicaCountBounds.put(nodeId, matchedReplicaIds.size() + missingCount);
+
+    ReportDifferences differences = new ReportDifferences();
+    LongList partitionIds = index.listPartitionIds(nodeId);
+    for (int position = 0; position < partitionIds.size(); position++) {
+      Partition partition = partitionsById.get(partitionIds.getLong(position));
+      comparePartition(partition, nodeId, unmatchedReplicas, differences);
     }
+    differences.unplacedReplicas().addAll(unmatchedReplicas.values());
     return differences;
   }
 
-  /** Returns the bucket of {@code replica}, or -1 unless the layout places it on the node. */
-  private static int findBucket(TabletLayout layout, long nodeId, ReplicaInfo replica) {
-    int bucket = layout.findBucket(replica.getTabletId());
-    int slot = bucket < 0 ? -1 : layout.findSlot(bucket, nodeId);
-    return slot >= 0 && layout.getReplicaId(slot) == replica.getReplicaId() ? bucket : -1;
-  }
-
-  /** A changed layout is counted again as a whole, which costs each of its nodes one scan. */
-  private void raiseBounds(MetadataImage image) {
-    // Each new replica allocates an id. Loads and removals do not.
-    if (image.nextId() == countedNextId) {
-      return;
-    }
-    for (Partition partition : image.partitions().values()) {
-      TabletLayout layout = partition.layout();
-      if (layout.getJournalIndex() > countedJournalIndex) {
-        for (int slot = 0; slot < layout.getSlotCount(); slot++) {
-          replicaCountBounds.addTo(layout.getNodeId(slot), 1);
-        }
-      }
-    }
-    countedJournalIndex = image.journalIndex();
-    countedNextId = image.nextId();
-  }
-
-  /** Returns how many replicas are missing. */
-  private static int addMissingReplicas(
-      MetadataImage image, long nodeId, LongSet matchedReplicaIds, ReportDifferences differences) {
-    int missingCount = 0;
-    for (Partition partition : image.partitions().values()) {
-      TabletLayout layout = partition.layout();
-      if (!layout.hasReplicaOn(nodeId)) {
+  /** Removes the partition's replicas from {@code unmatchedReplicas}, which is by tablet id. */
+  private void comparePartition(
+      Partition partition,
+      long nodeId,
+      Long2ObjectMap<ReplicaInfo> unmatchedReplicas,
+      ReportDifferences differences) {
+    TabletLayout layout = partition.layout();
+    for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      int slot = layout.findSlot(bucket, nodeId);
+      if (slot < 0) {
         continue;
       }
-      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
-        int slot = layout.findSlot(bucket, nodeId);
-        if (slot >= 0 && !matchedReplicaIds.contains(layout.getReplicaId(slot))) {
-          differences.compareReplica(partition, bucket, null);
-          missingCount++;
-        }
+      ReplicaInfo replica = unmatchedReplicas.remove(layout.getTabletId(bucket));
+      if (replica != null
+          && (replica.getReplicaId() != layout.getReplicaId(slot)
+              || replica.getPartitionId() != partition.getStoragePartitionId(bucket))) {
+        differences.unplacedReplicas().add(replica);
+        replica = null;
+      }
+      differences.compareReplica(partition, bucket, replica);
+      if (replica != null) {
+        sizeMeter.addReplica(partition, bucket, replica);
       }
     }
-    return missingCount;
+  }
+
+  private void updatePartitions(MetadataImage image) {
+    MapDifferences.forEachDifference(
+        previousImage.partitions(),
+        image.partitions(),
+        (partitionId, _, partition) -> {
+          if (partition == null) {
+            partitionsById.remove(partitionId);
+            sizeMeter.removePartition(partitionId);
+          } else {
+            partitionsById.put(partitionId, partition);
+          }
+        });
+    previousImage = image;
   }
 }

@@ -1,5 +1,9 @@
 package io.yardmaster.master.repair;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.ReplicaIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -39,21 +43,27 @@ public final class ReportReconciler {
   private static final Logger logger = LoggerFactory.getLogger(ReportReconciler.class);
   private static final int MAX_LISTED_TABLETS = 10;
 
+  /** About 700,000 replicas. A node sends a refused report again after 5 s (T2). */
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /** The nodes of a whole zone can return at once. */
+  private static final int MAX_FETCHED_REPORTS = 8;
+
   private final MasterContext masterContext;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final Timer comparisonTimer;
   private final Counter replicaCounter;
 
-  /** Each supplier decodes one report, and returns empty if it is malformed. */
-  private final SequencedMap<Long, Supplier<Optional<List<ReplicaInfo>>>> reportsByNode =
-      new LinkedHashMap<>();
+  private final ReportQueue reports = new ReportQueue(MAX_QUEUED_BYTES);
+  private final LongLinkedOpenHashSet requestedNodeIds = new LongLinkedOpenHashSet();
 
-  /** Used only by the running comparison. */
-  private final ReportComparator comparator = new ReportComparator();
-
-  /** Used only by the running comparison. */
+  // Used only by the running comparison.
   private final PartitionSizeMeter sizeMeter = new PartitionSizeMeter();
+  private final ReportComparator comparator = new ReportComparator(sizeMeter);
+
+  /** Those that are requested from their nodes, and not yet compared. */
+  private int fetchedReportCount;
 
   private boolean isComparing;
 
@@ -71,75 +81,104 @@ public final class ReportReconciler {
             .counter("yardmaster.master.reported.replicas");
   }
 
-  public void acceptReport(EncodedReport report) {
-    MetadataImage image = masterContext.getImage();
-    if (report.clusterId() == image.cluster().getClusterId()
-        && report.epoch() == image.epoch()
-        && image.nodes().containsKey(report.nodeId())
-        && image.getNode(report.nodeId()).getUncheckedVersionsCount() == 0) {
-      reportsByNode.put(report.nodeId(), () -> decodeReport(report));
-      compareNextReport();
+  /** Returns false if too many reports are queued. Any thread may call this method. */
+  public boolean acceptReport(EncodedReport report) {
+    MetadataImage image = masterContext.getEnvironment().stateMachine().getImage();
+    StorageNode node = image.nodes().get(report.nodeId());
+    if (report.clusterId() != image.cluster().getClusterId()
+        || report.epoch() != image.epoch()
+        || node == null
+        || node.getUncheckedVersionsCount() > 0) {
+      return true;
     }
+    if (!reports.offerReport(report.nodeId(), report.body())) {
+      return false;
+    }
+    masterContext.execute(this::compareNextReport);
+    return true;
   }
 
   /** Fetches the replicas of a node that was cut off or paused, and so sends no report at once. */
   public void requestReport(long nodeId) {
+    requestedNodeIds.add(nodeId);
+    fetchNextReport();
+  }
+
+  private void fetchNextReport() {
+    if (fetchedReportCount == MAX_FETCHED_REPORTS || requestedNodeIds.isEmpty()) {
+      return;
+    }
+    fetchedReportCount++;
+    long nodeId = requestedNodeIds.removeFirstLong();
     nodeCommands.getReplicas(
         nodeId,
         GetReplicasRequest.newBuilder().setAll(true),
         reply -> {
           if (reply.getStatus() == Status.OK) {
-            reportsByNode.put(nodeId, () -> Optional.of(reply.getGetReplicas().getReplicasList()));
-            compareNextReport();
+            List<ReplicaInfo> replicas = reply.getGetReplicas().getReplicasList();
+            compareReport(nodeId, () -> Optional.of(replicas), this::finishFetch);
+          } else {
+            finishFetch();
           }
         });
   }
 
-  private static Optional<List<ReplicaInfo>> decodeReport(EncodedReport report) {
+  private void finishFetch() {
+    fetchedReportCount--;
+    fetchNextReport();
+  }
+
+  private static Optional<List<ReplicaInfo>> decodeReport(long nodeId, ByteString body) {
     try {
-      return Optional.of(ReportTabletsRequest.parseFrom(report.body()).getReplicasList());
+      return Optional.of(ReportTabletsRequest.parseFrom(body).getReplicasList());
     } catch (InvalidProtocolBufferException e) {
-      logger.warn("Ignoring a malformed report of nodeId={}", report.nodeId(), e);
+      logger.warn("Ignoring a malformed report of nodeId={}", nodeId, e);
       return Optional.empty();
     }
   }
 
   private void compareNextReport() {
-    if (isComparing || reportsByNode.isEmpty()) {
+    Map.Entry<Long, ByteString> report = isComparing ? null : reports.pollReport();
+    if (report == null) {
       return;
     }
     isComparing = true;
-    var report = requireNonNull(reportsByNode.pollFirstEntry());
-    long nodeId = report.getKey();
+    compareReport(
+        report.getKey(),
+        () -> decodeReport(report.getKey(), report.getValue()),
+        () -> {
+          isComparing = false;
+          compareNextReport();
+        });
+  }
+
+  /** {@code decoder} runs off the loop, and returns empty if the report is malformed. */
+  private void compareReport(
+      long nodeId, Supplier<Optional<List<ReplicaInfo>>> decoder, Runnable onCompared) {
     MetadataImage image = masterContext.getImage();
     Supplier<Optional<ReportDifferences>> comparison =
-        () ->
-            report
-                .getValue()
-                .get()
-                .map(
-                    replicas -> {
-                      replicaCounter.increment(replicas.size());
-                      recordSizes(image, replicas);
-                      return comparator.compareReport(image, nodeId, replicas);
-                    });
+        () -> decoder.get().map(replicas -> compareReplicas(image, nodeId, replicas));
     masterContext.computeInBackground(
         comparisonTimer.wrap(comparison),
         differences -> {
-          isComparing = false;
-          compareNextReport();
+          onCompared.run();
           differences.ifPresent(found -> reconcileNode(nodeId, found));
         });
   }
 
-  /** Runs off the loop. */
-  private void recordSizes(MetadataImage image, List<ReplicaInfo> replicas) {
-    PartitionSizes sizes = sizeMeter.addReport(image, replicas);
+  /** Runs on the background thread. */
+  private ReportDifferences compareReplicas(
+      MetadataImage image, long nodeId, List<ReplicaInfo> replicas) {
+    replicaCounter.increment(replicas.size());
+    ReplicaIndex index = masterContext.getEnvironment().stateMachine().getReplicaIndex(image);
+    ReportDifferences differences = comparator.compareReport(index, nodeId, replicas);
+    PartitionSizes sizes = sizeMeter.takeChangedSizes();
     if (sizes.getSizesCount() > 0) {
       masterContext.execute(
           () ->
               masterContext.propose(JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
     }
+    return differences;
   }
 
   private void reconcileNode(long nodeId, ReportDifferences differences) {

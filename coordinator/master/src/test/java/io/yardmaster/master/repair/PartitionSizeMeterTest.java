@@ -92,7 +92,10 @@ class PartitionSizeMeterTest {
   /** Returns whether a size was journaled. */
   @CanIgnoreReturnValue
   private boolean reportReplica(ReplicaInfo.Builder replica) {
-    PartitionSizes sizes = meter.addReport(stateMachine.getImage(), List.of(replica.build()));
+    Partition partition = getPartition();
+    meter.addReplica(
+        partition, partition.layout().findBucket(replica.getTabletId()), replica.build());
+    PartitionSizes sizes = meter.takeChangedSizes();
     journal.applyRecord(JournalRecord.newBuilder().setPartitionSizes(sizes));
     return sizes.getSizesCount() > 0;
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.metadata.ReplicaIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.MetadataStateMachine;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReportComparatorTest {
   private static final int NODE_COUNT = 6;
 
-  private final ReportComparator comparator = new ReportComparator();
+  private final ReportComparator comparator = new ReportComparator(new PartitionSizeMeter());
 
   @Test
   void findsMissingReplicaAfterEachKindOfPlacementChange(@TempDir Path directory)
@@ -71,7 +72,7 @@ class ReportComparatorTest {
     journal.applyLoad(partition, "label", /* buckets= */ List.of(1));
 
     ReportDifferences differences =
-        comparator.compareReport(stateMachine.getImage(), /* nodeId= */ 1, reportBeforeLoad);
+        comparator.compareReport(ReplicaIndex.EMPTY.withImage(stateMachine.getImage()), /* nodeId= */ 1, reportBeforeLoad);
 
     assertThat(differences.suspectTablets()).containsOnlyKeys(partition.layout().getTabletId(1));
     assertThat(differences.unplacedReplicas()).isEmpty();
@@ -85,11 +86,11 @@ class ReportComparatorTest {
       ReplicaInfo unknown = report.getReplicasBuilder(0).setReplicaId(Long.MAX_VALUE).build();
 
       ReportDifferences differences =
-          comparator.compareReport(image, nodeId, report.getReplicasList());
+          comparator.compareReport(ReplicaIndex.EMPTY.withImage(image), nodeId, report.getReplicasList());
 
       assertThat(differences.suspectTablets()).containsOnlyKeys(unknown.getTabletId());
       assertThat(differences.unplacedReplicas()).containsExactly(unknown);
-      assertThat(comparator.compareReport(image, nodeId, complete))
+      assertThat(comparator.compareReport(ReplicaIndex.EMPTY.withImage(image), nodeId, complete))
           .isEqualTo(new ReportDifferences());
     }
   }
