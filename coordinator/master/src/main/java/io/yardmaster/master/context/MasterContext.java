@@ -12,6 +12,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.TrafficClass;
@@ -188,14 +189,51 @@ public final class MasterContext {
           callback.andThen(_ -> pendingCommands.releaseCommands(node.getId())));
     } else {
       pendingCommands.sendOrHold(
-          node.getId(), () -> sendRequest(node, trafficClass, message, timeout, callback));
+          new PendingCommandQueue.Command(
+              message,
+              (stamped, handler) -> sendRequest(node, trafficClass, stamped, timeout, handler),
+              callback));
     }
   }
 
-  /** Runs {@code sendHeartbeat} after {@code delay}, or as soon as a command waits for it. */
-  public void scheduleFirstHeartbeat(long nodeId, Duration delay, Runnable sendHeartbeat) {
-    pendingCommands.deferHeartbeat(nodeId, sendHeartbeat);
-    schedule(delay, () -> pendingCommands.sendDeferredHeartbeat(nodeId));
+  /**
+   * Schedules a node's probe and its first heartbeat. Either runs earlier if a command waits for
+   * it, and the probe does not run after the heartbeat.
+   */
+  public void scheduleFirstHeartbeat(
+      long nodeId,
+      Duration probeDelay,
+      Runnable sendProbe,
+      Duration heartbeatDelay,
+      Runnable sendHeartbeat) {
+    pendingCommands.deferHeartbeat(nodeId, sendProbe, sendHeartbeat);
+    if (probeDelay.compareTo(heartbeatDelay) < 0) {
+      schedule(probeDelay, () -> pendingCommands.sendDeferredProbe(nodeId));
+    }
+    schedule(heartbeatDelay, () -> pendingCommands.sendDeferredHeartbeat(nodeId));
+  }
+
+  /**
+   * Has a node describe itself, with a heartbeat that quotes no process and so changes nothing
+   * (H3). If the first heartbeat is still deferred then, {@code allowsStoredEpoch} decides whether
+   * it stays so.
+   */
+  public void probeNode(StorageNode node, Duration timeout, Predicate<Reply> allowsStoredEpoch) {
+    long nodeId = node.getId();
+    HeartbeatRequest.Builder heartbeat =
+        HeartbeatRequest.newBuilder().setMasterAddress(getImage().cluster().getMasterAddress());
+    sendRequest(
+        node,
+        TrafficClass.HEARTBEAT,
+        newRequest(nodeId).setHeartbeat(heartbeat).build(),
+        timeout,
+        reply -> {
+          if (pendingCommands.isHeartbeatDeferred(nodeId) && allowsStoredEpoch.test(reply)) {
+            pendingCommands.useStoredEpoch(nodeId, reply.getEpoch());
+          } else {
+            pendingCommands.sendDeferredHeartbeat(nodeId);
+          }
+        });
   }
 
   private void sendRequest(

@@ -96,8 +96,16 @@ public final class NodeCommands {
 
   /** Returns whether the process that {@code image} has registered sent {@code reply} (S3). */
   public static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
+    return reply.getEpoch() == image.epoch() && isAcknowledgment(image, nodeId, reply);
+  }
+
+  /**
+   * Like {@link #isFromRegisteredProcess}, for a command that a node may have executed in an
+   * earlier epoch. An earlier master's commands can still change such a node, but remove no
+   * published version from a replica that the image has (S2).
+   */
+  public static boolean isAcknowledgment(MetadataImage image, long nodeId, Reply reply) {
     return reply.getStatus() == Status.OK
-        && reply.getEpoch() == image.epoch()
         && reply.getIncarnationId().equals(image.getNode(nodeId).getIncarnationId());
   }
 

@@ -1,6 +1,7 @@
 package io.yardmaster.master.member;
 
 import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.common.Epochs;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.MetadataImage;
@@ -10,6 +11,7 @@ import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Status;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,38 @@ final class NodeHeartbeat {
 
   boolean isDeadFor(Duration duration) {
     return !status.getAlive() && masterContext.hasElapsed(duration, lastAcceptedNanos);
+  }
+
+  /** Shows that the node is alive, and which epoch it obeys, without causing a report. */
+  void sendProbe() {
+    StorageNode node = masterContext.getImage().nodes().get(nodeId);
+    if (node != null) {
+      masterContext.probeNode(node, timeout, reply -> handleProbeReply(node, reply));
+    }
+  }
+
+  /** Returns whether the node may stay in its stored epoch for now. */
+  private boolean handleProbeReply(StorageNode node, Reply reply) {
+    NodeInfo info = reply.getHeartbeat().getNodeInfo();
+    if (reply.getStatus() == Status.STATUS_UNSPECIFIED) {
+      failureCount++;
+    }
+    if (reply.getStatus() != Status.NOT_REGISTERED
+        || !info.getRegistered()
+        || !info.getIncarnationId().equals(node.getIncarnationId())
+        || !isFromThisJournal(reply.getEpoch())
+        || adoptionCheck.isPending()) {
+      return false;
+    }
+    recordNodeInfo(info);
+    return true;
+  }
+
+  /** The master of any other epoch may follow another journal, so it must be fenced first. */
+  private boolean isFromThisJournal(long storedEpoch) {
+    MetadataImage image = masterContext.getImage();
+    return storedEpoch > image.cluster().getEpochOffset()
+        && Epochs.countForcedRecoveries(storedEpoch, image.epoch()) == 0;
   }
 
   void sendHeartbeat() {
@@ -124,6 +158,16 @@ final class NodeHeartbeat {
   private void recordSuccess(NodeInfo info) {
     boolean wasDead = failureCount >= FAILURES_UNTIL_DEAD;
     failureCount = 0;
+    recordNodeInfo(info);
+    masterContext.schedule(interval, this::sendHeartbeat);
+    masterContext.clearAlert(getAlertKey());
+    if (wasDead) {
+      logger.info("nodeId={} is alive again", nodeId);
+      recoveryListener.run();
+    }
+  }
+
+  private void recordNodeInfo(NodeInfo info) {
     hasAccepted = true;
     lastAcceptedNanos = masterContext.nanoTime();
     status =
@@ -137,12 +181,6 @@ final class NodeHeartbeat {
             .setStartTimeMillis(info.getStartTimeMillis())
             .setLastHeartbeatMillis(masterContext.currentTimeMillis())
             .build();
-    masterContext.schedule(interval, this::sendHeartbeat);
-    masterContext.clearAlert(getAlertKey());
-    if (wasDead) {
-      logger.info("nodeId={} is alive again", nodeId);
-      recoveryListener.run();
-    }
   }
 
   private void recordFailure(String error) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -14,13 +15,21 @@ import java.util.function.LongConsumer;
 
 /** Keeps a {@link NodeHeartbeat} running for each node of the image. */
 public final class NodeMonitor {
-  /**
-   * A node answers a new epoch with a full report (T2). Spacing keeps those reports from delaying
-   * the few nodes that loads are waiting for.
-   */
-  private static final Duration FIRST_HEARTBEAT_SPACING = Duration.ofMillis(3);
+  private static final Duration PROBE_SPACING = Duration.ofMillis(1);
+  private static final Duration MAX_PROBE_PERIOD = Duration.ofSeconds(1);
 
-  private static final Duration MAX_FIRST_HEARTBEAT_DELAY = Duration.ofSeconds(1);
+  /**
+   * A node answers its first heartbeat with a full report (T2). With this spacing the reports take
+   * at most 25 MB/s, also in each later round, and leave the network and the nodes to the loads.
+   */
+  private static final Duration HEARTBEAT_SPACING_PER_REPLICA = Duration.ofNanos(2_000);
+
+  private static final Duration HEARTBEAT_SPACING = Duration.ofMillis(3);
+
+  /** Lets the loads that have waited for the election finish first. */
+  private static final Duration MIN_HEARTBEAT_PERIOD = Duration.ofMillis(500);
+
+  private static final Duration MAX_HEARTBEAT_PERIOD = Duration.ofSeconds(20);
 
   private final MasterContext masterContext;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
@@ -35,24 +44,43 @@ public final class NodeMonitor {
   /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */
   public void start(LongConsumer listener) {
     recoveryListener = listener;
-    updateNodes();
+    ReplicaIndex index = masterContext.getReplicaIndex();
+    Duration period = Duration.ZERO;
+    for (long nodeId : index.getImage().nodes().keySet()) {
+      period =
+          period
+              .plus(HEARTBEAT_SPACING)
+              .plus(HEARTBEAT_SPACING_PER_REPLICA.multipliedBy(index.getReplicaCount(nodeId)));
+    }
+    updateNodes(
+        Comparators.min(Comparators.max(period, MIN_HEARTBEAT_PERIOD), MAX_HEARTBEAT_PERIOD));
   }
 
   /** Follows the image after nodes were added or dropped. */
   public void updateNodes() {
+    updateNodes(/* heartbeatPeriod= */ Duration.ZERO);
+  }
+
+  /** Spreads the first heartbeats over {@code heartbeatPeriod}, or else that of the probes. */
+  private void updateNodes(Duration heartbeatPeriod) {
     Set<Long> nodeIds = masterContext.getImage().nodes().keySet();
     heartbeats.keySet().retainAll(nodeIds);
-    Duration spacing =
-        Comparators.min(
-            FIRST_HEARTBEAT_SPACING, MAX_FIRST_HEARTBEAT_DELAY.dividedBy(nodeIds.size() + 1));
-    Duration delay = Duration.ZERO;
+    int divisor = Math.max(1, nodeIds.size());
+    Duration probeSpacing = Comparators.min(PROBE_SPACING, MAX_PROBE_PERIOD.dividedBy(divisor));
+    Duration heartbeatSpacing = Comparators.max(probeSpacing, heartbeatPeriod.dividedBy(divisor));
+    int addedCount = 0;
     for (long nodeId : nodeIds) {
       if (!heartbeats.containsKey(nodeId)) {
         NodeHeartbeat heartbeat =
             new NodeHeartbeat(masterContext, nodeId, () -> recoveryListener.accept(nodeId));
         heartbeats.put(nodeId, heartbeat);
-        masterContext.scheduleFirstHeartbeat(nodeId, delay, heartbeat::sendHeartbeat);
-        delay = delay.plus(spacing);
+        masterContext.scheduleFirstHeartbeat(
+            nodeId,
+            probeSpacing.multipliedBy(addedCount),
+            heartbeat::sendProbe,
+            heartbeatSpacing.multipliedBy(addedCount),
+            heartbeat::sendHeartbeat);
+        addedCount++;
       }
     }
   }

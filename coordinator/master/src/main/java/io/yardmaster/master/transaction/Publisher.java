@@ -185,7 +185,7 @@ public final class Publisher {
       }
     }
     if (!masterContext.getImage().nodes().containsKey(nodeId)
-        || !NodeCommands.isFromRegisteredProcess(masterContext.getImage(), nodeId, reply)) {
+        || !NodeCommands.isAcknowledgment(masterContext.getImage(), nodeId, reply)) {
       return;
     }
     for (Publication publication : publications) {

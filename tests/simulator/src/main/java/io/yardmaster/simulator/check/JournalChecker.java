@@ -88,6 +88,11 @@ final class JournalChecker {
     return mastersByEpoch.get(epoch);
   }
 
+  boolean hasBegunEpochAbove(String masterAddress, long epoch) {
+    return mastersByEpoch.entrySet().stream()
+        .anyMatch(entry -> entry.getKey() > epoch && entry.getValue().equals(masterAddress));
+  }
+
   boolean wasRegistered(ByteString incarnationId) {
     return registeredIncarnations.contains(incarnationId);
   }

@@ -106,8 +106,20 @@ public final class SafetyChecker {
   }
 
   private void checkMasterOrder(String sender, Request request) {
+    boolean isOwnEpoch = sender.equals(journal.findMaster(request.getEpoch()));
+    // Until its first heartbeat, a later master sends these three in the node's stored epoch.
+    boolean isStoredEpoch =
+        !isOwnEpoch
+            && (request.hasPublishVersions()
+                || request.hasSetCompactionLimits()
+                || request.hasAbortTransactions())
+            && journal.findMaster(request.getEpoch()) != null
+            && journal.hasBegunEpochAbove(sender, request.getEpoch());
+    if (isStoredEpoch) {
+      scheduler.incrementCounter("order in the stored epoch");
+    }
     scheduler.checkRule(
-        sender.equals(journal.findMaster(request.getEpoch())),
+        isOwnEpoch || isStoredEpoch,
         Rule.S1,
         "%s gave an order without having begun epoch=%d",
         sender,

@@ -33,5 +33,6 @@ class FailoverWorkTest extends ScriptedFixture {
       scheduler.runFor(STEP);
     }
     assertThat(scheduler.getCounters()).doesNotContain("node reply: PUBLISH_VERSIONS FUTURE_EPOCH");
+    assertThat(scheduler.getCounters()).contains("order in the stored epoch");
   }
 }
