@@ -50,6 +50,7 @@ final class CatalogLimits {
   private long catalogBytes;
 
   private boolean areTotalsExact;
+  private boolean hasReserved;
 
   CatalogLimits(MasterContext masterContext, NodeMonitor nodes, ReplicaPlacer placer) {
     this.masterContext = masterContext;
@@ -57,8 +58,12 @@ final class CatalogLimits {
     this.placer = placer;
     maxReplicasPerNode = masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
     maxCatalogBytes = masterContext.getSetting(MasterSettings.MAX_CATALOG_BYTES);
-    // The first command that adds anything causes the count, so a failover does not wait for it.
+    // No load waits for the count, unless a command adds something before it has ended.
     catalogBytes = maxCatalogBytes;
+    MetadataImage image = masterContext.getImage();
+    masterContext.computeInBackground(
+        () -> CatalogSize.estimateTotalBytes(image),
+        byteCount -> catalogBytes = hasReserved ? catalogBytes : byteCount);
   }
 
   /** Throws {@code LIMIT_EXCEEDED} unless {@code command}, which results in {@code after}, fits. */
@@ -77,6 +82,7 @@ final class CatalogLimits {
     }
     reservation.replicaCounts().forEach(this::checkStoredReplicas);
     reservations.add(reservation);
+    hasReserved |= reservation.byteCount() > 0;
     addToTotals(reservation);
     return reservation;
   }

@@ -52,6 +52,9 @@ public final class CatalogMaintenance {
   /** Likewise for temporary partitions. Only the background thread uses it. */
   private final Map<Long, Long> firstSeenNanosByPartitionId = new ConcurrentHashMap<>();
 
+  /** Only the background thread uses it. */
+  private final MaintenanceSchedule schedule = new MaintenanceSchedule();
+
   public CatalogMaintenance(
       MasterContext masterContext, CommandExecutor commands, CoordinatorMonitor coordinators) {
     this.masterContext = masterContext;
@@ -113,11 +116,35 @@ public final class CatalogMaintenance {
             id ->
                 !image.partitions().containsKey(id)
                     || !image.getPartition(id).definition().hasStaging());
-    return catalog.tables().tailMap(firstTableId).values().stream()
-        .filter(table -> catalog.findTable(table.id()).isPresent())
-        .map(table -> planTable(table, image, now))
-        .filter(plan -> !plan.commands().isEmpty() || plan.failure().isPresent())
-        .findFirst();
+    schedule.advanceTo(image, now);
+    for (Long tableId = schedule.findDueTableId(firstTableId);
+        tableId != null;
+        tableId = schedule.findDueTableId(tableId + 1)) {
+      Table table = catalog.tables().get(tableId);
+      if (table == null) {
+        schedule.postponeTable(tableId, /* dueTime= */ null);
+      } else if (catalog.findTable(tableId).isPresent()) {
+        // A recycled table stays due, since its recovery need not change it.
+        Plan plan = planTable(table, image, now);
+        if (!plan.commands().isEmpty() || plan.failure().isPresent()) {
+          return Optional.of(plan);
+        }
+        postponeIfSettled(table, now);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Requires that {@code table} needs no command now. */
+  private void postponeIfSettled(Table table, Instant now) {
+    if (!table.awaitsFirstLoad()
+        && table.partitions().streamTemporaryEntries().findAny().isEmpty()) {
+      schedule.postponeTable(
+          table.id(),
+          DynamicPartitioning.parse(table.definition(), zone)
+              .map(rule -> rule.getPeriodEnd(now))
+              .orElse(null));
+    }
   }
 
   private Plan planTable(Table table, MetadataImage image, Instant now) {

@@ -2,6 +2,7 @@ package io.yardmaster.master.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -31,6 +32,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -279,6 +281,14 @@ public record DynamicPartitioning(
                     && PartitionKeys.compare(
                             partition.getLowerBound(), toKey(period.upperEndpoint()))
                         <= 0);
+  }
+
+  /** Returns a time up to which the window stays that of {@code now}. */
+  Instant getPeriodEnd(Instant now) {
+    // A change of the zone's offset can also move the local time into another period.
+    ZoneOffsetTransition transition = zone.getRules().nextTransition(now);
+    Instant end = getPeriodStart(now, 1).toInstant(zone.getRules().getOffset(now));
+    return transition == null ? end : Comparators.min(end, transition.getInstant());
   }
 
   private LocalDateTime getPeriodStart(Instant now, int offset) {

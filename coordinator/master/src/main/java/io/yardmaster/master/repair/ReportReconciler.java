@@ -1,11 +1,6 @@
 package io.yardmaster.master.repair;
 
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import com.google.protobuf.ByteString;
-import io.yardmaster.metadata.proto.StorageNode;
-import io.yardmaster.metadata.ReplicaIndex;
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -13,9 +8,11 @@ import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.PartitionSizes;
+import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.GetReplicasRequest;
@@ -24,13 +21,12 @@ import io.yardmaster.protocol.ReportTabletsRequest;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
 import io.yardmaster.rpc.EncodedReport;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

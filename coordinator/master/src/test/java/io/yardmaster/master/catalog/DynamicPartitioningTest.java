@@ -114,6 +114,24 @@ class DynamicPartitioningTest {
   }
 
   @Test
+  void keepsItsWindowUntilThePeriodEndsAlsoAroundClockChanges() {
+    for (String zone : List.of("Europe/Dublin", "America/Havana", "Australia/Lord_Howe")) {
+      DynamicPartitioning rule = parseRule("time_unit=DAY,end=1,time_zone=" + zone);
+      for (int hour = 0; hour < 366 * 24; hour++) {
+        Instant now = NOW.plusSeconds(3_600L * hour);
+
+        Instant end = rule.getPeriodEnd(now);
+
+        assertThat(end).isAfter(now);
+        assertThat(rule.listRequiredPartitions(end.minusMillis(1)))
+            .isEqualTo(rule.listRequiredPartitions(now));
+      }
+    }
+    assertThat(parseRule("time_unit=DAY,end=1,time_zone=Asia/Shanghai").getPeriodEnd(NOW))
+        .isEqualTo("2027-01-09T16:00:00Z");
+  }
+
+  @Test
   void namesInvalidProperty() {
     assertThatThrownBy(() -> parseRule("time_unit=DAY"))
         .hasMessageContaining("Missing property 'dynamic_partition.end'");

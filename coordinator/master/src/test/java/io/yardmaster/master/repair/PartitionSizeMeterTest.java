@@ -17,7 +17,6 @@ import io.yardmaster.metadata.proto.PartitionSizes;
 import io.yardmaster.metadata.snapshot.ImageDecoder;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.protocol.ReplicaInfo;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

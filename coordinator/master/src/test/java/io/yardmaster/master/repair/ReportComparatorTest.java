@@ -1,12 +1,12 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.metadata.ReplicaIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -72,7 +72,10 @@ class ReportComparatorTest {
     journal.applyLoad(partition, "label", /* buckets= */ List.of(1));
 
     ReportDifferences differences =
-        comparator.compareReport(ReplicaIndex.EMPTY.withImage(stateMachine.getImage()), /* nodeId= */ 1, reportBeforeLoad);
+        comparator.compareReport(
+            ReplicaIndex.EMPTY.withImage(stateMachine.getImage()),
+            /* nodeId= */ 1,
+            reportBeforeLoad);
 
     assertThat(differences.suspectTablets()).containsOnlyKeys(partition.layout().getTabletId(1));
     assertThat(differences.unplacedReplicas()).isEmpty();
@@ -86,7 +89,8 @@ class ReportComparatorTest {
       ReplicaInfo unknown = report.getReplicasBuilder(0).setReplicaId(Long.MAX_VALUE).build();
 
       ReportDifferences differences =
-          comparator.compareReport(ReplicaIndex.EMPTY.withImage(image), nodeId, report.getReplicasList());
+          comparator.compareReport(
+              ReplicaIndex.EMPTY.withImage(image), nodeId, report.getReplicasList());
 
       assertThat(differences.suspectTablets()).containsOnlyKeys(unknown.getTabletId());
       assertThat(differences.unplacedReplicas()).containsExactly(unknown);

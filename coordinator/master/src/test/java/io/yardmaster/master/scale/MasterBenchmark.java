@@ -42,8 +42,9 @@ import java.util.stream.IntStream;
  * Runs the production master against {@link StubTier} with 1,000 nodes, and measures its background
  * work (G29) and the stall after an election (G28).
  *
- * <p>Arguments: a scratch directory, the share of 3 million tablets and 30,000 tables, placement_group_size, and any of
- * idle, reports, loads and failover. See journal/master-background-work.md.
+ * <p>Arguments: a scratch directory, the share of 3 million tablets and 30,000 tables,
+ * placement_group_size, and any of idle, reports, loads and failover. See
+ * journal/master-background-work.md.
  */
 final class MasterBenchmark {
   private record TableShape(int tableCount, int partitionCount, int bucketCount) {}
@@ -81,14 +82,16 @@ final class MasterBenchmark {
       }
     }
     List<Table> tables = List.copyOf(stateMachine.getImage().catalog().tables().values());
-    loadedTables =
-        random.ints(LOADED_TABLE_COUNT, 0, tables.size()).mapToObj(tables::get).toList();
+    loadedTables = random.ints(LOADED_TABLE_COUNT, 0, tables.size()).mapToObj(tables::get).toList();
     tier = new StubTier(stateMachine::getImage, coordinator::deliverReport);
   }
 
   static void main(String[] arguments) throws IOException {
     MasterBenchmark benchmark =
-        new MasterBenchmark(Path.of(arguments[0]), Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]));
+        new MasterBenchmark(
+            Path.of(arguments[0]),
+            Double.parseDouble(arguments[1]),
+            Integer.parseInt(arguments[2]));
     benchmark.startMaster();
     for (String phase : List.of(arguments).subList(3, arguments.length)) {
       switch (phase) {
@@ -196,7 +199,8 @@ final class MasterBenchmark {
     MetadataImage image = stateMachine.getImage();
     Table table = loadedTables.get(random.nextInt(loadedTables.size()));
     Partition partition = image.getPartition(table.partitions().getEntries().getLast().id());
-    List<Integer> buckets = IntStream.range(0, partition.layout().getBucketCount()).boxed().toList();
+    List<Integer> buckets =
+        IntStream.range(0, partition.layout().getBucketCount()).boxed().toList();
     Commit commit = journal.createCommit(partition, "label" + random.nextLong(), buckets);
     AwaitVisibleRequest request =
         AwaitVisibleRequest.newBuilder()

@@ -1,14 +1,5 @@
 package io.yardmaster.master.scale;
 
-import io.yardmaster.metadata.proto.TableDefinition;
-import java.util.stream.LongStream;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import io.yardmaster.protocol.TypeKind;
-import io.yardmaster.protocol.ReplicaInfo;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -27,13 +18,22 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StagedReplicas;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.Visible;
+import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.ReportTabletsRequest;
+import io.yardmaster.protocol.TypeKind;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Applies the records of a cluster with the benchmark's tables, without Raft and without nodes. */
 public final class SyntheticJournal {
