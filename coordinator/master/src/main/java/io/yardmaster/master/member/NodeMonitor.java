@@ -15,7 +15,6 @@ import java.util.function.LongConsumer;
 
 /** Keeps a {@link NodeHeartbeat} running for each node of the image. */
 public final class NodeMonitor {
-  private static final Duration PROBE_SPACING = Duration.ofMillis(1);
   private static final Duration MAX_PROBE_PERIOD = Duration.ofSeconds(1);
 
   /**
@@ -66,7 +65,7 @@ public final class NodeMonitor {
     Set<Long> nodeIds = masterContext.getImage().nodes().keySet();
     heartbeats.keySet().retainAll(nodeIds);
     int divisor = Math.max(1, nodeIds.size());
-    Duration probeSpacing = Comparators.min(PROBE_SPACING, MAX_PROBE_PERIOD.dividedBy(divisor));
+    Duration probeSpacing = Comparators.min(HEARTBEAT_SPACING, MAX_PROBE_PERIOD.dividedBy(divisor));
     Duration heartbeatSpacing = Comparators.max(probeSpacing, heartbeatPeriod.dividedBy(divisor));
     int addedCount = 0;
     for (long nodeId : nodeIds) {

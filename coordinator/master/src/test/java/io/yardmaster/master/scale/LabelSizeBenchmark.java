@@ -1,10 +1,11 @@
 package io.yardmaster.master.scale;
 
 import static com.google.common.base.Preconditions.checkState;
-import io.yardmaster.metadata.history.TransactionStore;
+
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.TransactionStore;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Visible;

@@ -53,6 +53,7 @@ public final class ConsoleRoutes {
 
   private final ClusterContext cluster;
   private final SessionManager sessions;
+  private final TableSummaries tables = new TableSummaries();
 
   public ConsoleRoutes(ClusterContext cluster, SessionManager sessions) {
     this.cluster = cluster;
@@ -96,6 +97,7 @@ public final class ConsoleRoutes {
     return HttpReply.ofSuccess(
             Overview.collect(
                 cluster,
+                tables,
                 barrier.join(),
                 activities.join(),
                 traffic.join(),

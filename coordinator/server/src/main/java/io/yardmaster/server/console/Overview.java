@@ -68,6 +68,7 @@ record Overview(
 
   static Overview collect(
       ClusterContext cluster,
+      TableSummaries tables,
       boolean hasPassedBarrier,
       Map<String, Activity> activitiesByAddress,
       Map<String, TrafficCounters.Totals> trafficByAddress,
@@ -100,7 +101,7 @@ record Overview(
                         trafficByAddress.get(member.getRpcAddress())))
             .toList(),
         listNodes(image, status),
-        listTables(image, cluster.topology()),
+        tables.listTables(image, cluster.topology()),
         new Repair(
             repair.getPendingTabletCount(),
             repair.getRunningCloneCount(),
@@ -137,32 +138,6 @@ record Overview(
                       health.getDiskTotalBytes(),
                       health.getDiskAvailableBytes()));
             });
-    return rows;
-  }
-
-  private static List<TableRow> listTables(MetadataImage image, Topology topology) {
-    Map<Long, List<Partition>> partitionsByTable =
-        image.partitions().values().stream()
-            .filter(partition -> !Companions.isSegment(partition))
-            .collect(Collectors.groupingBy(Partition::tableId));
-    List<TableRow> rows = new ArrayList<>();
-    for (Database database : image.catalog().listDatabases()) {
-      for (Table table : image.catalog().listTables(database)) {
-        List<Partition> partitions = partitionsByTable.getOrDefault(table.id(), List.of());
-        rows.add(
-            new TableRow(
-                table.id(),
-                database.name() + "." + table.name(),
-                partitions.stream()
-                    .mapToLong(partition -> partition.visibleVersion() - Partition.INITIAL_VERSION)
-                    .sum(),
-                partitions.stream()
-                    .mapToLong(
-                        partition -> partition.committedVersion() - partition.visibleVersion())
-                    .sum(),
-                TableDamage.measure(Tables.getPartitions(image, table, List.of()), topology)));
-      }
-    }
     return rows;
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.server.console;
 
+import java.util.function.LongPredicate;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
@@ -20,7 +21,7 @@ record TableDamage(
     List<Long> firstUnreadableTabletIds) {
   private static final int MAX_LISTED_TABLET_COUNT = 5;
 
-  static TableDamage measure(List<Partition> partitions, Topology topology) {
+  static TableDamage measure(List<Partition> partitions, LongPredicate isNodeAlive) {
     int degradedCount = 0;
     int unwritableCount = 0;
     List<Long> unreadableIds = new ArrayList<>();
@@ -29,7 +30,7 @@ record TableDamage(
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
         long liveCount =
             IntStream.range(layout.getFirstReplicaIndex(bucket), layout.getEndSlot(bucket))
-                .filter(slot -> layout.isVoting(slot) && topology.isAlive(layout.getNodeId(slot)))
+                .filter(slot -> layout.isVoting(slot) && isNodeAlive.test(layout.getNodeId(slot)))
                 .count();
         degradedCount += liveCount < layout.getReplicationFactor() ? 1 : 0;
         unwritableCount += liveCount < layout.getMajority(bucket) ? 1 : 0;
