@@ -61,9 +61,11 @@ final class CatalogLimits {
     // No load waits for the count, unless a command adds something before it has ended.
     catalogBytes = maxCatalogBytes;
     MetadataImage image = masterContext.getImage();
+    if (!image.partitions().isEmpty()) {
     masterContext.computeInBackground(
         () -> CatalogSize.estimateTotalBytes(image),
         byteCount -> catalogBytes = hasReserved ? catalogBytes : byteCount);
+}
   }
 
   /** Throws {@code LIMIT_EXCEEDED} unless {@code command}, which results in {@code after}, fits. */
