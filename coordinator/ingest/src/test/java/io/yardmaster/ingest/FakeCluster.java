@@ -8,6 +8,7 @@ import io.yardmaster.cluster.ChangeFeed;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.PeerHealth;
+import io.yardmaster.cluster.StoredEpochClient;
 import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
@@ -76,7 +77,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
           new ClusterContext(
               settings,
               new SimpleMeterRegistry(),
-              this::callNode,
+              new StoredEpochClient(this::callNode),
               this,
               endpoint,
               master,

@@ -16,6 +16,7 @@ import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.cluster.MinimumFeatureLevel;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
+import io.yardmaster.cluster.StoredEpochClient;
 import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.cluster.topology.NodeProber;
@@ -128,7 +129,7 @@ public final class Master implements LeadershipListener {
         new ClusterContext(
             settings,
             environment.meterRegistry(),
-            prober.getMonitoredClient(),
+            new StoredEpochClient(prober.getMonitoredClient()),
             environment.peerClient(),
             environment.peerServer(),
             metadata,

@@ -25,8 +25,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,14 +171,10 @@ final class NodeWriter implements ConnectionWindow.Sender {
     ConnectionWindow connection = requireNonNull(window);
     Duration timeout =
         REQUEST_TIMEOUT.plusSeconds(connection.getInFlightBytes() / MIN_BYTES_PER_SECOND);
-    Function<Request, CompletableFuture<Reply>> call =
-        attempt ->
-            context
-                .cluster()
-                .storageClient()
-                .call(node.getAddress(), connection.getTrafficClass(), attempt, timeout);
-    call.apply(request)
-        .thenCompose(reply -> repeatInStoredEpoch(call, request, reply))
+    context
+        .cluster()
+        .storageClient()
+        .call(node.getAddress(), connection.getTrafficClass(), request, timeout)
         .whenCompleteAsync(
             (reply, _) -> {
               sent.reply = reply;
@@ -211,17 +205,6 @@ final class NodeWriter implements ConnectionWindow.Sender {
   private static boolean hasSameColumns(QueuedItem first, QueuedItem second) {
     return Objects.equals(
         first.replica().getSegmentColumns(), second.replica().getSegmentColumns());
-  }
-
-  /**
-   * A new master may not have reached the node yet. The write is then the same as one sent before
-   * the failover: its rowset survives the epoch change (W3), and only a commit gives it an effect.
-   */
-  private static CompletableFuture<Reply> repeatInStoredEpoch(
-      Function<Request, CompletableFuture<Reply>> call, Request request, Reply reply) {
-    return reply.getStatus() == Status.FUTURE_EPOCH
-        ? call.apply(request.toBuilder().setEpoch(reply.getEpoch()).build())
-        : CompletableFuture.completedFuture(reply);
   }
 
   /** Stops if items are outstanding and the master has found the node dead. */

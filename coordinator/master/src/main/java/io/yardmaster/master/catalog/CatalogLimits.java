@@ -62,10 +62,10 @@ final class CatalogLimits {
     catalogBytes = maxCatalogBytes;
     MetadataImage image = masterContext.getImage();
     if (!image.partitions().isEmpty()) {
-    masterContext.computeInBackground(
-        () -> CatalogSize.estimateTotalBytes(image),
-        byteCount -> catalogBytes = hasReserved ? catalogBytes : byteCount);
-}
+      masterContext.computeInBackground(
+          () -> CatalogSize.estimateTotalBytes(image),
+          byteCount -> catalogBytes = hasReserved ? catalogBytes : byteCount);
+    }
   }
 
   /** Throws {@code LIMIT_EXCEEDED} unless {@code command}, which results in {@code after}, fits. */

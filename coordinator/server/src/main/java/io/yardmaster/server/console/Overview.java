@@ -6,21 +6,14 @@ import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.cluster.proto.RepairStatus;
-import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.consensus.JournalStatus;
-import io.yardmaster.metadata.Companions;
-import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.Table;
 import io.yardmaster.server.load.ConnectorRoutes;
 import io.yardmaster.statement.diagnostics.TrafficCounters;
-import io.yardmaster.statement.support.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

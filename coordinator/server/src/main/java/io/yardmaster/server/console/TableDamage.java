@@ -1,11 +1,10 @@
 package io.yardmaster.server.console;
 
-import java.util.function.LongPredicate;
-import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
