@@ -41,6 +41,7 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final long BLOCK_BYTES = 16L << 10;
   private static final long BLOCK_CACHE_BYTES = 128L << 20;
   private static final long MAX_INFO_LOG_BYTES = 4L << 20;
   private static final int MAX_OPEN_FILES = 1_024;
@@ -69,7 +70,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
           .setCreateIfMissing(true)
           .setAvoidFlushDuringShutdown(true)
           .setWriteBufferSize(WRITE_BUFFER_BYTES)
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setMaxOpenFiles(MAX_OPEN_FILES)
           .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
           .setKeepLogFileNum(2)
@@ -98,6 +99,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         .setFilterPolicy(filter)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
+        .setBlockSize(BLOCK_BYTES)
         .setCacheIndexAndFilterBlocks(true);
   }
 
