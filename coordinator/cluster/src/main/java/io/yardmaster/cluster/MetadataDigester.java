@@ -4,7 +4,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.MetadataDigest;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.snapshot.ImageEncoder;
+import io.yardmaster.metadata.snapshot.ImageHasher;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataDigester {
   private final MetadataStateMachine stateMachine;
   private final Executor backgroundExecutor;
+  private final ImageHasher hasher = new ImageHasher();
   private long submittedIndex;
   private volatile @Nullable MetadataDigest digest;
 
@@ -71,10 +72,10 @@ public final class MetadataDigester {
                     .formatted(formatDigest(ownDigest), formatDigest(other)));
   }
 
-  private static MetadataDigest computeDigest(MetadataImage image) {
+  private synchronized MetadataDigest computeDigest(MetadataImage image) {
     return MetadataDigest.newBuilder()
         .setJournalIndex(image.journalIndex())
-        .setHash(ImageEncoder.hashImage(image))
+        .setHash(hasher.hashImage(image))
         .build();
   }
 }

@@ -164,6 +164,9 @@ public enum Feature {
   /** {@code BUCKETS AUTO} sizes new partitions from earlier ones. */
   AUTOMATIC_BUCKETS(4),
 
+  /** The digest in heartbeats is a sum over the tables and partitions, and so follows changes. */
+  INCREMENTAL_DIGEST(4),
+
   /** The record {@code PurgeLabels}. */
   LABEL_PURGE(4);
 

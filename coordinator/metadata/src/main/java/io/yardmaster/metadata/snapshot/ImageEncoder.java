@@ -31,7 +31,7 @@ public final class ImageEncoder {
 
   /** Writes an image file: each entry after its length. */
   public static void writeImage(MetadataImage image, OutputStream output) throws IOException {
-    writeEntries(image, CodedOutputStream.newInstance(output));
+    writeEntries(encodeImage(image), CodedOutputStream.newInstance(output));
   }
 
   /** Returns the contents of an image file. */
@@ -47,20 +47,50 @@ public final class ImageEncoder {
 
   /** Returns a hash of the image file that is the same for equal images in every process. */
   public static long hashImage(MetadataImage image) {
+    return hashEntries(encodeImage(image));
+  }
+
+  /** Hashes what {@link #hashTable} and {@link #hashPartition} leave out. */
+  static long hashWithoutTables(MetadataImage image) {
+    Catalog catalog = image.catalog();
+    Stream<ImageEntry.Builder> rewrittenTables =
+        catalog.rewrites().byTableId().keySet().stream()
+            .flatMap(tableId -> Stream.ofNullable(catalog.tables().get(tableId)))
+            .map(table -> encodeTable(catalog, table, List.of()));
+    return hashEntries(encodeImage(image, rewrittenTables));
+  }
+
+  /** Leaves out the table's partitions, and what only the rest of the catalog says about it. */
+  static long hashTable(Table table) {
+    Catalog catalog = MetadataImage.EMPTY.catalog();
+    return hashEntries(Stream.of(encodeTable(catalog, table, List.of()).build()));
+  }
+
+  /** Leaves out whether the partition is recycled, which the recycle bin shows too. */
+  static long hashPartition(Partition partition) {
+    ImageEntry.Builder entry = ImageEntry.newBuilder();
+    entry
+        .getTableBuilder()
+        .setId(partition.tableId())
+        .addPartitions(encodePartition(MetadataImage.EMPTY.catalog(), partition));
+    return hashEntries(Stream.of(entry.build()));
+  }
+
+  private static long hashEntries(Stream<ImageEntry> entries) {
     Hasher hasher = Hashing.sha256().newHasher();
     CodedOutputStream output = CodedOutputStream.newInstance(Funnels.asOutputStream(hasher));
     output.useDeterministicSerialization();
     try {
-      writeEntries(image, output);
+      writeEntries(entries, output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return hasher.hash().asLong();
   }
 
-  private static void writeEntries(MetadataImage image, CodedOutputStream output)
+  private static void writeEntries(Stream<ImageEntry> stream, CodedOutputStream output)
       throws IOException {
-    Iterator<ImageEntry> entries = encodeImage(image).iterator();
+    Iterator<ImageEntry> entries = stream.iterator();
     while (entries.hasNext()) {
       output.writeMessageNoTag(entries.next());
     }
@@ -72,6 +102,19 @@ public final class ImageEncoder {
     Catalog catalog = image.catalog();
     Map<Long, List<Partition>> partitionsByTable =
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
+    return encodeImage(image, Streams.concat(
+            catalog.tables().values().stream()
+                .map(
+                    table ->
+                        encodeTable(
+                            catalog, table, partitionsByTable.getOrDefault(table.id(), List.of()))),
+            partitionsByTable.getOrDefault(PrecommitRedoLogs.TABLE_ID, List.of()).stream()
+                .map(partition -> encodeRedoLog(image, partition))));
+  }
+
+  private static Stream<ImageEntry> encodeImage(
+      MetadataImage image, Stream<ImageEntry.Builder> tableEntries) {
+    Catalog catalog = image.catalog();
     ImageEntry.Header.Builder header =
         ImageEntry.Header.newBuilder()
             .setFormatVersion(image.featureLevel())
@@ -86,13 +129,7 @@ public final class ImageEncoder {
                 .map(account -> ImageEntry.newBuilder().setAccount(account)),
             catalog.databases().values().stream()
                 .map(database -> encodeDatabase(catalog, database)),
-            catalog.tables().values().stream()
-                .map(
-                    table ->
-                        encodeTable(
-                            catalog, table, partitionsByTable.getOrDefault(table.id(), List.of()))),
-            partitionsByTable.getOrDefault(PrecommitRedoLogs.TABLE_ID, List.of()).stream()
-                .map(partition -> encodeRedoLog(image, partition)),
+            tableEntries,
             catalog.recycleBin().values().stream()
                 .map(object -> ImageEntry.newBuilder().setRecycledObject(object)),
             image.unfinishedTransactions().values().stream()

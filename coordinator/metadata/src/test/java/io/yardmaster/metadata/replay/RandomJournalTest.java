@@ -1,5 +1,9 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import io.yardmaster.metadata.snapshot.ImageHasher;
+import io.yardmaster.metadata.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -59,6 +63,30 @@ class RandomJournalTest extends ReplayTestBase {
         restored = applied.image();
       }
       assertThat(restored).isEqualTo(image);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void hashesEachImageAsANewHasherDoesAfterASnapshot(long seed) {
+    apply(JournalRecord.newBuilder().setRaiseFeatureLevel(FeatureLevel.HIGHEST));
+    Random random = new Random(seed);
+    ImageHasher hasher = new ImageHasher();
+    for (int step = 0; step < 500; step++) {
+      MetadataImage before = image;
+      images.add(image);
+      var _ = applyRandomRecord(random);
+
+      long hash = hasher.hashImage(image);
+
+      assertThat(hash)
+          .isEqualTo(
+              new ImageHasher()
+                  .hashImage(
+                      ImageDecoder.parseImage(
+                          MetadataImage.EMPTY, ImageEncoder.serializeImage(image))));
+      MetadataImage oldLayouts = image.withPlacementOf(before, image.partitions().keySet());
+      assertThat(hasher.hashImage(oldLayouts) == hash).isEqualTo(oldLayouts.equals(image));
     }
   }
 
