@@ -18,12 +18,17 @@ import java.util.List;
  * <p>Used by one thread at a time, with images in journal order.
  */
 final class ReportComparator {
+  private static final int BATCH_SIZE = 64;
+
   private final PartitionSizeMeter sizeMeter;
 
   /** Those of {@link #previousImage}, whose tree takes a dozen cache misses for a look-up. */
   private final Long2ObjectMap<Partition> partitionsById = new Long2ObjectOpenHashMap<>();
 
   private MetadataImage previousImage = MetadataImage.EMPTY;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the prefetching reads.
+  private long prefetchedSum;
 
   /** {@code sizeMeter} gets each reported replica that the image has. */
   ReportComparator(PartitionSizeMeter sizeMeter) {
@@ -40,12 +45,37 @@ final class ReportComparator {
 
     ReportDifferences differences = new ReportDifferences();
     LongList partitionIds = index.listPartitionIds(nodeId);
-    for (int position = 0; position < partitionIds.size(); position++) {
-      Partition partition = partitionsById.get(partitionIds.getLong(position));
-      comparePartition(partition, nodeId, unmatchedReplicas, differences);
+    for (int start = 0; start < partitionIds.size(); start += BATCH_SIZE) {
+      int end = Math.min(start + BATCH_SIZE, partitionIds.size());
+      for (Partition partition : prefetchPartitions(partitionIds.subList(start, end))) {
+        comparePartition(partition, nodeId, unmatchedReplicas, differences);
+      }
     }
     differences.unplacedReplicas().addAll(unmatchedReplicas.values());
     return differences;
+  }
+
+  /**
+   * Reads the start of each array that the comparison needs. In loops this short, the processor
+   * overlaps the cache misses of many partitions, which are most of the cost of a report.
+   */
+  private Partition[] prefetchPartitions(LongList partitionIds) {
+    Partition[] partitions = new Partition[partitionIds.size()];
+    for (int index = 0; index < partitions.length; index++) {
+      partitions[index] = partitionsById.get(partitionIds.getLong(index));
+    }
+    for (Partition partition : partitions) {
+      prefetchedSum += partition.getVisibleTabletVersion(0);
+    }
+    for (Partition partition : partitions) {
+      TabletLayout layout = partition.layout();
+      prefetchedSum +=
+          layout.getNodeId(0)
+              + layout.getEndSlot(0)
+              + layout.getTabletId(0)
+              + layout.getReplicaId(0);
+    }
+    return partitions;
   }
 
   /** Removes the partition's replicas from {@code unmatchedReplicas}, which is by tablet id. */

@@ -102,7 +102,9 @@ public final class ImageEncoder {
     Catalog catalog = image.catalog();
     Map<Long, List<Partition>> partitionsByTable =
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
-    return encodeImage(image, Streams.concat(
+    return encodeImage(
+        image,
+        Streams.concat(
             catalog.tables().values().stream()
                 .map(
                     table ->

@@ -1,12 +1,9 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.snapshot.ImageEncoder;
-import io.yardmaster.metadata.snapshot.ImageDecoder;
-import io.yardmaster.metadata.snapshot.ImageHasher;
-import io.yardmaster.metadata.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.RocksDbStore;
@@ -18,6 +15,9 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import io.yardmaster.metadata.snapshot.ImageHasher;
 import io.yardmaster.metadata.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.nio.file.Files;
