@@ -95,6 +95,16 @@ class ManifestRoundTripTest {
           "PartitionWrite.sum_bound",
           "PartitionWrite.deletes_keys",
           "PartitionWrite.keys_read_index",
+          // An export cancels an unfinished rewrite. RewriteRecoveryTest has the former ids.
+          "TableEntry.rewrite",
+          "Rewrite.job_id",
+          "Rewrite.definition",
+          "Rewrite.bucket_count",
+          "Rewrite.distribution",
+          "Rewrite.target_ids",
+          "PartitionDefinition.rewrite_source_id",
+          "PartitionDefinition.former_ids",
+          "ColumnDefinition.former_ids",
           // The export applies these to the labels.
           "DatabaseEntry.label_releases",
           "TableEvents.replace_index",

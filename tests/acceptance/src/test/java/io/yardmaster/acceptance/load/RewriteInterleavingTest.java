@@ -20,14 +20,14 @@ class RewriteInterleavingTest {
   private static final String COLUMNS =
       "MODIFY COLUMN id VARCHAR(12), MODIFY COLUMN amount SMALLINT, ADD COLUMN region INT KEY DEFAULT '7' FIRST";
 
-  private enum Position {
+  enum Position {
     BEFORE_LOAD,
     WITHIN_BODY,
     BETWEEN_PHASES,
     AFTER_LOAD
   }
 
-  private enum LoadKind {
+  enum LoadKind {
     GROUPED(40, false),
     STREAMED(LoadDatabase.STREAMED_ROW_COUNT, false),
     JOURNALED(40, true),
