@@ -169,7 +169,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     if (metadata.getImage().supports(Feature.SUSPENDED_OWNERS)) {
       request.addAllFailedPeerAddresses(failedAddresses);
     }
-    if (metadata.getImage().supports(Feature.SUSPENDED_OWNERS)) {
+    if (metadata.getImage().supports(Feature.OWNER_ASSIGNMENTS)) {
       ownerExchange.fillHeartbeat(request);
     }
     long epoch = metadata.getImage().epoch();

@@ -1,5 +1,13 @@
 package io.yardmaster.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.metadata.Accounts;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Account;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 class CatalogHistoryTest {
   private final CatalogHistory history = new CatalogHistory();
 

@@ -154,6 +154,10 @@ public enum Feature {
 
   /** Heartbeats report failed probes, and a coordinator that keeps failing them owns no tables. */
   SUSPENDED_OWNERS(4),
+  /** Heartbeats carry the cost of each table, and their replies the owners of the busy ones. */
+  OWNER_ASSIGNMENTS(4),
+  /** A coordinator has a peer run the queries whose cache entries that peer owns. */
+  ROUTED_QUERIES(4),
 
   /** Widened columns (see {@link StoredColumns}), and the commits that they refuse. */
   WIDENED_COLUMNS(4),

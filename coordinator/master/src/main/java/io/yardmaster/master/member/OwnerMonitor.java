@@ -59,7 +59,7 @@ public final class OwnerMonitor {
     List<CoordinatorStatus> liveCoordinators =
         candidates.updateCandidates(coordinators.listStatuses(), masterContext.nanoTime());
     if (liveCoordinators.isEmpty()
-        || !masterContext.getImage().supports(Feature.SUSPENDED_OWNERS)
+        || !masterContext.getImage().supports(Feature.OWNER_ASSIGNMENTS)
         || !masterContext.hasElapsed(START_DELAY, startNanos)) {
       return;
     }

@@ -66,7 +66,7 @@ public final class RoutingQueryExecutor implements QueryExecutor {
   public QueryResult executeOnOwner(
       LogicalPlan plan, MetadataImage image, QueryOptions options, boolean needsProfile) {
     if (options.resultCacheEnabled()
-        && image.supports(Feature.SUSPENDED_OWNERS)
+        && image.supports(Feature.ROUTED_QUERIES)
         && services.cluster.health().getStatus().getCoordinatorsCount() > 1
         && PlanCodec.canEncode(plan)) {
       long shape = PlanShape.computeHash(plan);
