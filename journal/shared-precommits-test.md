@@ -24,7 +24,7 @@ A proof needs a trace of the decision on the nodes. These options were rejected 
 | An intent in the committer's log, before the commit | Its absence proves something only while that log outlives the load's log. It adds a write to each second phase, and does not show the outcome. |
 | An empty staged rowset under the pre-commit's `txn_id` | Clones and relocations lose it, so its absence proves nothing. |
 | A row in the load's log, in the group's transaction | Logs would have several writers, gaps and unbounded versions, and one stuck log would delay unrelated tables. |
-| A hidden tablet for each table, to which the group's transaction adds its members' ids | **The one to build.** It is exact for every key model and for journaled loads, and would replace `LOST_PRECOMMIT` too. It needs records, placement, pruning and manifest lines. |
+| A hidden tablet for each table, to which the group's transaction adds its members' ids | **[Built since](commit-logs.md), for each partition.** It is exact for every key model and for journaled loads, and would replace `LOST_PRECOMMIT` too. It needs records, placement, pruning and manifest lines. |
 
 ## What the missing redo log costs after the commit
 

@@ -29,7 +29,7 @@ survivors into logs that only survivors share, and journals `RelocateLoggedRows`
 
 **Recovery.** The manifest lists each load's extents, and an adoption takes the log's replicas from the nodes. If a listed log is gone, it searches the others for the stream id, because the load may have been relocated.
 
-Two things differ from a staged load, as they do for a journaled one. The nodes never see the pre-commit's `txn_id`, so a recovery cannot tell whether later versions have its rows (`AMBIGUOUS_TRANSACTION`).
+Two things differ from a staged load, as they do for a journaled one. The nodes never see the pre-commit's `txn_id`, so a recovery cannot tell whether later versions have its rows (`AMBIGUOUS_TRANSACTION`); [commit logs](commit-logs.md) have since closed that.
 And between its commit and its publication it has an ordinary load's durability: a staged majority, and no redo log. [A test](shared-precommits-test.md) measured both, and narrowed the first.
 
 ## Measurements

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 
 /**
  * Publishes the committed versions of a plan, on each replica that has them staged; repair clones
- * them to the others. This is the only step of an adoption that changes replicas. If it is
+ * them to the others. No other step of an adoption changes the replicas of a table. If it is
  * interrupted, the next recovery finds half-published transactions again, and continues.
  */
 final class VersionCompleter {

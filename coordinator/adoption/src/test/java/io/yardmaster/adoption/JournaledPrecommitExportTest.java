@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -59,13 +61,14 @@ class JournaledPrecommitExportTest {
   }
 
   @Test
-  void recoveryKeepsRowsAndReportsLoadsThatMayHaveCommitted() {
+  void recoveryWithoutCommitLogsReportsLoadsThatMayHaveCommitted() {
     long pendingId = precommitRow("pending", "0\t1\t10");
     long committedId = precommitRow("committed-later", "1\t2\t20");
     Path manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
     assertThat(finishLoad(committedId, "commit")).isEqualTo("VISIBLE");
     fixture.testCluster.replaceCoordinators();
+    dropCommitLogs();
     String command = "adopt run --recover --manifest " + manifestFile;
 
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
@@ -185,10 +188,11 @@ class JournaledPrecommitExportTest {
   }
 
   @Test
-  void repeatedCommitsAfterRecoveryLoadEachLoggedPrecommitOnce() {
+  void sampledRowsDecideLoggedPrecommitsWithoutCommitLogs() {
     long pendingId = precommitRow("pending", formatRows(LOGGED_ROW_COUNT, "2"));
     long committedId = precommitRow("committed", formatRows(LOGGED_ROW_COUNT, "\\N"));
     Path manifestFile = exportAndLoseJournal(() -> finishLoad(committedId, "commit"));
+    dropCommitLogs();
     String command = "adopt run --recover --manifest " + manifestFile;
 
     ProgramResult refusal = fixture.runCommand(command);
@@ -205,8 +209,8 @@ class JournaledPrecommitExportTest {
         .containsExactly(LOGGED_ROW_COUNT, LOGGED_ROW_COUNT);
     assertRefused(
         refusal,
-        "label=pending may have committed after the export. No sampled row",
-        "label=committed may have committed after the export. Each of 16 sampled rows");
+        "label=pending may have committed after the export, and its commit log is gone. No sampled row",
+        "label=committed may have committed after the export, and its commit log is gone. Each of 16 sampled rows");
   }
 
   @Test
@@ -218,6 +222,7 @@ class JournaledPrecommitExportTest {
     precommitRow("equal-to-later", sharedRows);
     long laterId = precommitRow("later", sharedRows);
     Path manifestFile = exportAndLoseJournal(() -> finishLoad(laterId, "commit"));
+    dropCommitLogs();
 
     fixture
         .runCommand("adopt run --recover --accept AMBIGUOUS_TRANSACTION --manifest " + manifestFile)
@@ -244,6 +249,27 @@ class JournaledPrecommitExportTest {
 
     assertThat(finishLoad(txnId, "commit")).isEqualTo("VISIBLE");
     assertThat(fixture.queryRows("events")).hasSize(LOGGED_ROW_COUNT).doesNotHaveDuplicates();
+  }
+
+  /** The master does this after an earlier recovery from the same manifest. */
+  private void dropCommitLogs() {
+    for (Member node : fixture.cluster.getNodes()) {
+      try (NodeProbe probe = new NodeProbe(node)) {
+        Request.Builder request = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
+        probe.fetchReplicas().getGetReplicas().getReplicasList().stream()
+            .filter(replica -> replica.getTableId() == CommitLogs.STORAGE_TABLE_ID)
+            .forEach(
+                log ->
+                    request
+                        .getDropReplicasBuilder()
+                        .addReplicasBuilder()
+                        .setTabletId(log.getTabletId())
+                        .setReplicaId(log.getReplicaId()));
+        var _ = probe.sendRead(request);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private static boolean hasRedoLogRows(Member node) {

@@ -118,6 +118,10 @@ public enum Feature {
 
   /** Pre-commits keep their rows in {@link SharedRedoLogs}. */
   SHARED_REDO_LOGS(4),
+
+  /** A second phase also writes the txn_ids of its pre-commits to {@link CommitLogs}. */
+  COMMIT_LOGS(4),
+
   /** A commit writes to several tables of one database. */
   MULTI_TABLE_COMMITS(4),
 

@@ -203,6 +203,9 @@ public record MetadataImage(
       return PrecommitRedoLogs.createTable(partition.layout().getReplicationFactor());
     }
     Table table = requireNonNull(catalog.tables().get(partition.tableId()));
+    if (CommitLogs.isCommitLog(partition)) {
+      return CommitLogFormat.createTable(table);
+    }
     if (Rewrites.isTarget(partition)) {
       return catalog.rewrites().viewTargetTable(table);
     }

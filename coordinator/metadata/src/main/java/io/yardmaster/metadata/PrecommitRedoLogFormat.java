@@ -49,6 +49,9 @@ public final class PrecommitRedoLogFormat {
   /** The bytes of a stream from {@code byteOffset}. */
   public record Segment(long streamId, long byteOffset, ByteString data) {}
 
+  /** Compares a BIGINT column with a literal. */
+  record Comparison(int columnIndex, String function, long value) {}
+
   private PrecommitRedoLogFormat() {}
 
   /** Returns {@code message} after its length as a little-endian int32. */
@@ -126,17 +129,25 @@ public final class PrecommitRedoLogFormat {
 
   /** Returns a scan of the segments of a stream that start in {@code [startOffset, endOffset)}. */
   public static PlanNode.Scan createScan(long streamId, long startOffset, long endOffset) {
-    Expression.Builder predicate = Expression.newBuilder();
-    List<Integer> conjuncts =
-        List.of(
-            addComparison(predicate, /* columnIndex= */ 0, "equal", streamId),
-            addComparison(predicate, /* columnIndex= */ 1, "greater_or_equal", startOffset),
-            addComparison(predicate, /* columnIndex= */ 1, "less", endOffset));
-    predicate.addNodes(createNode(TypeKind.BOOLEAN).setFunction("and").addAllArguments(conjuncts));
     return PlanNode.Scan.newBuilder()
         .addAllColumns(Lists.transform(COLUMNS, ColumnDefinition::getColumn))
-        .setPredicate(predicate)
+        .setPredicate(
+            createConjunction(
+                new Comparison(0, "equal", streamId),
+                new Comparison(1, "greater_or_equal", startOffset),
+                new Comparison(1, "less", endOffset)))
         .build();
+  }
+
+  static Expression createConjunction(Comparison... comparisons) {
+    Expression.Builder predicate = Expression.newBuilder();
+    ExpressionNode.Builder conjunction = createNode(TypeKind.BOOLEAN).setFunction("and");
+    for (Comparison comparison : comparisons) {
+      conjunction.addArguments(
+          addComparison(
+              predicate, comparison.columnIndex(), comparison.function(), comparison.value()));
+    }
+    return predicate.addNodes(conjunction).build();
   }
 
   /** Returns a scan whose result {@link #decodeStreamIds} takes. */
@@ -187,7 +198,7 @@ public final class PrecommitRedoLogFormat {
     return ExpressionNode.newBuilder().setType(DataType.newBuilder().setKind(kind));
   }
 
-  private static ColumnDefinition defineColumn(int columnId, String name, TypeKind kind) {
+  static ColumnDefinition defineColumn(int columnId, String name, TypeKind kind) {
     return ColumnDefinition.newBuilder()
         .setName(name)
         .setColumn(
@@ -195,11 +206,11 @@ public final class PrecommitRedoLogFormat {
         .build();
   }
 
-  private static ByteBuffer allocateBuffer(int byteCount) {
+  static ByteBuffer allocateBuffer(int byteCount) {
     return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static ByteBuffer wrapBytes(ByteString bytes) {
+  static ByteBuffer wrapBytes(ByteString bytes) {
     return bytes.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 }

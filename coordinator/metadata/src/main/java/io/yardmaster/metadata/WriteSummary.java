@@ -13,31 +13,55 @@ import java.util.List;
  * @param firstLoadIndex the earliest journal index at which one of its loads began; 0 if unknown
  * @param lastLoadIndex the journal index at which its last load became visible, or at which it was
  *     installed or recovered; 0 if unknown
+ * @param commitLogIds its {@link CommitLogs}, oldest first
  */
 public record WriteSummary(
     double sumBound,
     long lastDeletionIndex,
     List<RetainedPredicates> retainedPredicates,
     long firstLoadIndex,
-    long lastLoadIndex) {
-  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0);
+    long lastLoadIndex,
+    List<Long> commitLogIds) {
+  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0, List.of());
 
   public WriteSummary withSumBound(double newBound) {
     return new WriteSummary(
-        newBound, lastDeletionIndex, retainedPredicates, firstLoadIndex, lastLoadIndex);
+        newBound,
+        lastDeletionIndex,
+        retainedPredicates,
+        firstLoadIndex,
+        lastLoadIndex,
+        commitLogIds);
   }
 
   public WriteSummary withLastDeletionIndex(long newIndex) {
-    return new WriteSummary(sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex);
+    return new WriteSummary(
+        sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds);
   }
 
   public WriteSummary withRetainedPredicates(List<RetainedPredicates> entries) {
     return new WriteSummary(
-        sumBound, lastDeletionIndex, List.copyOf(entries), firstLoadIndex, lastLoadIndex);
+        sumBound,
+        lastDeletionIndex,
+        List.copyOf(entries),
+        firstLoadIndex,
+        lastLoadIndex,
+        commitLogIds);
   }
 
   public WriteSummary withLoadIndexes(long firstIndex, long lastIndex) {
-    return new WriteSummary(sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex);
+    return new WriteSummary(
+        sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex, commitLogIds);
+  }
+
+  public WriteSummary withCommitLogIds(List<Long> logIds) {
+    return new WriteSummary(
+        sumBound,
+        lastDeletionIndex,
+        retainedPredicates,
+        firstLoadIndex,
+        lastLoadIndex,
+        List.copyOf(logIds));
   }
 
   /** Returns the bytes of one replica of each tablet. */

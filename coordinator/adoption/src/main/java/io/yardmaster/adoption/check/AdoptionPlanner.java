@@ -17,6 +17,7 @@ import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.common.IdRanges;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -72,8 +73,14 @@ public final class AdoptionPlanner {
     this.recover = recover;
   }
 
-  /** {@code additionalAddresses} are nodes that the manifest does not list. */
-  public AdoptionPlan planAdoption(Path manifestFile, List<String> additionalAddresses)
+  /**
+   * Compares the manifest with the nodes.
+   *
+   * @param additionalAddresses nodes that the manifest does not list
+   * @param mayCompleteLogs whether a recovery may publish committed entries of {@link CommitLogs}
+   */
+  public AdoptionPlan planAdoption(
+      Path manifestFile, List<String> additionalAddresses, boolean mayCompleteLogs)
       throws IOException {
     try (ManifestReader reader = new ManifestReader(manifestFile)) {
       tier.progress().printStep("Reading %s", manifestFile);
@@ -83,14 +90,14 @@ public final class AdoptionPlanner {
       Map<Long, List<StoredReplica>> replicas =
           new ReplicaLister(tier, listed).listReplicas(probe.nodes());
       RedoLogAdopter redoLogs = RedoLogAdopter.extractRedoLogs(replicas);
+      CommitLogReader commitLogs =
+          CommitLogReader.extractLogs(
+              tier,
+              replicas,
+              mayCompleteLogs
+                  && findings.stream().noneMatch(finding -> finding.kind() == Kind.NOT_FENCED));
       // The master drops the segments of indexes, and builds these again.
-      replicas
-          .values()
-          .removeIf(
-              stored ->
-                  stored.stream()
-                      .allMatch(
-                          replica -> replica.info().getTableId() == Companions.STORAGE_TABLE_ID));
+      StoredReplica.extractTable(replicas, Companions.STORAGE_TABLE_ID);
       MetadataImage manifest =
           new RelocatedRowFinder(tier, redoLogs)
               .findRows(
@@ -101,7 +108,8 @@ public final class AdoptionPlanner {
       Set<Long> reachedNodeIds =
           probe.nodes().stream().map(ReachedNode::id).collect(Collectors.toSet());
       TargetState target =
-          createTarget(manifest, replicas, redoLogs, reachedNodeIds, probe.failures().size());
+          createTarget(
+              manifest, replicas, redoLogs, commitLogs, reachedNodeIds, probe.failures().size());
       for (ObservedPartition observed : target.partitions().values()) {
         new VersionCheck(
                 observed, target, reachedNodeIds, recover ? probe.failures().size() : 0, findings)
@@ -203,6 +211,7 @@ public final class AdoptionPlanner {
       MetadataImage manifest,
       Map<Long, List<StoredReplica>> replicasByPartition,
       RedoLogAdopter redoLogs,
+      CommitLogReader commitLogs,
       Set<Long> reachedNodeIds,
       int unreachedNodeCount) {
     Map<Long, ObservedPartition> partitions = new TreeMap<>();
@@ -214,21 +223,23 @@ public final class AdoptionPlanner {
           listed.id(),
           ObservedPartition.joinReplicas(manifest.getTableOf(listed), partition, replicas));
     }
-    TargetState target =
-        redoLogs.removeLostPrecommits(
-            TargetState.fromManifest(manifest, partitions),
-            manifest.cluster(),
-            this::reportLostRedoLog);
+    TargetState listed = TargetState.fromManifest(manifest, partitions);
     if (!recover) {
-      return target;
+      return redoLogs.removeLostPrecommits(listed, manifest.cluster(), this::reportLostRedoLog);
     }
     new LaterChangeCheck(tier, manifest.catalog(), defaultZone, findings)
         .checkPartitions(partitions);
-    return new JournaledPrecommitRecovery(tier, redoLogs, manifest.cluster(), findings)
+    CommitLogEvidence evidence = commitLogs.readEvidence(listed, unreachedNodeCount);
+    TargetState target =
+        redoLogs.removeLostPrecommits(
+            listed.removeCommittedPrecommits(evidence.sharedTxnIdsByPrecommitId().keySet()),
+            manifest.cluster(),
+            this::reportLostRedoLog);
+    return new JournaledPrecommitRecovery(tier, redoLogs, manifest, evidence, findings)
         .decidePrecommits(
             target,
             new VersionRecovery(target, reachedNodeIds, unreachedNodeCount, findings)
-                .recoverState());
+                .recoverState(evidence.sharedTxnIdsByPrecommitId().values()));
   }
 
   private void reportLostRedoLog(TransactionStatus status) {

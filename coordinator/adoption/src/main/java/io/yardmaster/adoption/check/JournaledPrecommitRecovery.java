@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import io.yardmaster.adoption.check.Finding.Kind;
@@ -16,7 +17,7 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.ingest.precommit.RowStreamCodec;
 import io.yardmaster.metadata.JournaledPrecommits;
-import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.JournaledRows;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -40,11 +41,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of the {@link JournaledPrecommits} is written under another txn_id, so any version after the
- * manifest may hold it. This looks for a sample of its rows, where a table keeps rows as they were
- * loaded. That is no proof: another load can have equal rows, and a DELETE can remove them.
+ * manifest may hold it. Where the commit logs cannot tell, as for a manifest of feature level 3,
+ * this looks for a sample of its rows, if the table keeps rows as they were loaded. That is no
+ * proof: another load can have equal rows, and a DELETE can remove them.
  */
 record JournaledPrecommitRecovery(
-    StorageTier tier, RedoLogAdopter redoLogs, ClusterState cluster, List<Finding> findings) {
+    StorageTier tier,
+    RedoLogAdopter redoLogs,
+    MetadataImage manifest,
+    CommitLogEvidence commitLogs,
+    List<Finding> findings) {
 
   /** Fewer distinct rows could be in the table by chance. */
   private static final int SAMPLE_ROW_COUNT = 16;
@@ -75,8 +81,7 @@ record JournaledPrecommitRecovery(
       long txnId, ScanTarget target, Set<List<@Nullable Object>> rows, boolean fitsLaterRowsets) {}
 
   /**
-   * Returns {@code recovered} without the pre-commits that count as committed. Their labels stay
-   * taken, so a repeated commit succeeds and loads nothing.
+   * Returns {@code recovered} without the pre-commits that count as committed.
    *
    * @param listed the same state with the manifest's versions
    */
@@ -88,7 +93,9 @@ record JournaledPrecommitRecovery(
           listed.listPartitions(precommit).stream()
               .filter(ObservedPartition::hasLaterVersion)
               .toList();
-      if (JournaledPrecommits.isJournaled(precommit) && !changedPartitions.isEmpty()) {
+      if (JournaledPrecommits.isJournaled(precommit)
+          && !changedPartitions.isEmpty()
+          && commitLogs.findGap(manifest, precommit.getStatus()).isPresent()) {
         ambiguousPrecommits.add(precommit.getStatus());
         // After a rewrite, the rows of a pre-commit may name former partitions and columns.
         if (changedPartitions.getFirst().table().definition().getKeyModel() == KeyModel.DUPLICATE
@@ -110,21 +117,14 @@ record JournaledPrecommitRecovery(
     for (TransactionStatus status : ambiguousPrecommits) {
       findings.add(
           Kind.AMBIGUOUS_TRANSACTION.createFinding(
-              "txn_id=%d with label=%s may have committed after the export. %s",
+              "txn_id=%d with label=%s may have committed after the export, and %s. %s",
               status.getTxnId(),
               status.getFirstLabel(),
+              commitLogs.findGap(manifest, status).orElseThrow(),
               evidenceByTxnId.getOrDefault(status.getTxnId(), Evidence.INCONCLUSIVE).consequence));
     }
-    return new TargetState(
-        recovered.partitions(),
-        recovered.transactions().stream()
-            .filter(
-                precommit ->
-                    evidenceByTxnId.get(precommit.getStatus().getTxnId()) != Evidence.PRESENT)
-            .toList(),
-        recovered.versions(),
-        recovered.lostTxnIds(),
-        recovered.emptiedTableIds());
+    return recovered.removeCommittedPrecommits(
+        Maps.filterValues(evidenceByTxnId, Evidence.PRESENT::equals).keySet());
   }
 
   /** Takes evenly spaced rows of the one of {@code partitions} for which it has the most. */
@@ -137,7 +137,7 @@ record JournaledPrecommitRecovery(
     if (precommit.hasLoggedRows()) {
       RowStreamCodec.loadLibrary();
       RowStreamCodec.parseParts(
-          redoLogs.readStream(tier, precommit.getLoggedRows(), cluster), collector);
+          redoLogs.readStream(tier, precommit.getLoggedRows(), manifest.cluster()), collector);
     }
     Function<ObservedPartition, List<ColumnBatch>> getBatches =
         observed -> batchesByPartitionId.get(observed.partition().id());

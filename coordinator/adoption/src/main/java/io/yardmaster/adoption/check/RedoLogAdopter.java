@@ -2,7 +2,6 @@ package io.yardmaster.adoption.check;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
@@ -40,16 +38,8 @@ import org.pcollections.PSortedMap;
 record RedoLogAdopter(Map<Long, List<StoredReplica>> replicasByPartitionId) {
   /** Moves the redo logs out of {@code replicasByPartitionId}. */
   static RedoLogAdopter extractRedoLogs(Map<Long, List<StoredReplica>> replicasByPartitionId) {
-    Map<Long, List<StoredReplica>> redoLogs =
-        Maps.filterValues(
-            replicasByPartitionId,
-            replicas ->
-                replicas.stream()
-                    .allMatch(
-                        replica -> replica.info().getTableId() == PrecommitRedoLogs.TABLE_ID));
-    RedoLogAdopter adopter = new RedoLogAdopter(new TreeMap<>(redoLogs));
-    redoLogs.clear();
-    return adopter;
+    return new RedoLogAdopter(
+        StoredReplica.extractTable(replicasByPartitionId, PrecommitRedoLogs.TABLE_ID));
   }
 
   /** Returns whether reached nodes have all extents of {@code transaction}, which may have none. */

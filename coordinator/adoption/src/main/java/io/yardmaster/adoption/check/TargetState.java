@@ -75,6 +75,18 @@ public record TargetState(
         .collect(Collectors.toSet());
   }
 
+  /** Their labels stay taken, so a repeated commit succeeds and loads nothing. */
+  TargetState removeCommittedPrecommits(Set<Long> txnIds) {
+    return new TargetState(
+        partitions,
+        transactions.stream()
+            .filter(transaction -> !txnIds.contains(transaction.getStatus().getTxnId()))
+            .toList(),
+        versions,
+        lostTxnIds,
+        emptiedTableIds);
+  }
+
   public List<ExportedLabel> removeLostLabels(List<ExportedLabel> labels) {
     return labels.stream().filter(label -> !lostTxnIds.contains(label.getTxnId())).toList();
   }

@@ -15,6 +15,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.RowsetInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,9 @@ final class VersionRecovery {
     this.findings = findings;
   }
 
-  TargetState recoverState() {
+  /** {@code loggedTxnIds} are later than the manifest, and a commit log has published them. */
+  TargetState recoverState(Collection<Long> loggedTxnIds) {
+    committedTxnIds.addAll(loggedTxnIds);
     listed
         .partitions()
         .values()

@@ -116,7 +116,9 @@ public final class AdoptCommand implements Subcommand {
   void checkManifest(@Mixin ConfigOption config, @Mixin ManifestOptions options)
       throws IOException {
     try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
-      AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, createTier(cluster));
+      AdoptionPlan plan =
+          options.planAdoption(
+              config.loadSettings(), cluster, createTier(cluster), /* mayCompleteLogs= */ false);
       reportFindings(plan.findings(), options.acceptedKinds, Integer.MAX_VALUE);
       printResult("Ready to adopt " + plan.describeContents());
     }
@@ -135,7 +137,8 @@ public final class AdoptCommand implements Subcommand {
       }
       checkFeatureLevel(image, options.manifestFile);
       StorageTier tier = createTier(cluster);
-      AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, tier);
+      AdoptionPlan plan =
+          options.planAdoption(config.loadSettings(), cluster, tier, /* mayCompleteLogs= */ true);
       reportFindings(plan.findings(), options.acceptedKinds, MAX_FINDINGS_PER_KIND_IN_RUN);
       Adoption adoption = new Adoption(cluster, tier, plan, options.manifestFile);
       UnpublishedRowCheck rowCheck = new UnpublishedRowCheck(tier, plan, options.sampleOnly);

@@ -56,7 +56,8 @@ final class ManifestOptions {
       description = "Continues despite the findings of this kind, if they are marked RISK.")
   Set<Finding.Kind> acceptedKinds = new HashSet<>();
 
-  AdoptionPlan planAdoption(Settings settings, ClusterConnection cluster, StorageTier tier)
+  AdoptionPlan planAdoption(
+      Settings settings, ClusterConnection cluster, StorageTier tier, boolean mayCompleteLogs)
       throws IOException {
     for (Finding.Kind kind : acceptedKinds) {
       if (kind.getSeverity() != Finding.Severity.RISK) {
@@ -74,6 +75,6 @@ final class ManifestOptions {
             settings.get(CoordinatorSettings.TIME_ZONE),
             recover,
             sampleOnly)
-        .planAdoption(manifestFile, additionalAddresses);
+        .planAdoption(manifestFile, additionalAddresses, mayCompleteLogs);
   }
 }

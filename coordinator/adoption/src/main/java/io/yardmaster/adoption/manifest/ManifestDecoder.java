@@ -364,6 +364,8 @@ final class ManifestDecoder {
     }
     line.extents().forEach(this::addSharedRedoLog);
     checkFormat(
+        !line.commitLogIds().isEmpty(), "commit_log_ids", ManifestLine.LATEST_FORMAT_VERSION);
+    checkFormat(
         !line.otherTableIds().isEmpty(), "other_table_ids", ManifestLine.LATEST_FORMAT_VERSION);
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
     for (long otherId : line.otherTableIds()) {

@@ -13,9 +13,11 @@ import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.ViewLine;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -245,9 +247,19 @@ record ManifestEncoder(MetadataImage image) {
         transaction.getLoggedRows().getStreamId(),
         transaction.getLoggedRows().getRowBytes(),
         Lists.transform(transaction.getLoggedRows().getExtentsList(), this::encodeExtent),
+        listCommitLogIds(transaction),
         transaction.getPrecommitTxnIdsList(),
         hasLevel3Fields() ? transaction.getDatabaseName() : "",
         hasLevel3Fields() ? transaction.getTableName() : "");
+  }
+
+  private List<Long> listCommitLogIds(UnfinishedTransaction transaction) {
+    return CommitLogs.findBasePartition(image, transaction.getStatus().getPartitionsList())
+        .filter(_ -> JournaledPrecommits.isJournaled(transaction))
+        .stream()
+        .flatMap(base -> base.writes().commitLogIds().stream())
+        .filter(id -> image.getPartition(id).created())
+        .toList();
   }
 
   private ExtentEntry encodeExtent(LoggedRows.Extent extent) {

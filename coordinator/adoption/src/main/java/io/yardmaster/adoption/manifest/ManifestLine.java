@@ -114,6 +114,7 @@ sealed interface ManifestLine {
       long streamId,
       long rowBytes,
       List<ExtentEntry> extents,
+      List<Long> commitLogIds,
       List<Long> precommitTxnIds,
       String databaseName,
       String tableName)

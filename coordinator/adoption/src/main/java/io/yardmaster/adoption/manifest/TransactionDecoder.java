@@ -22,6 +22,8 @@ import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ColumnBatch;
 import java.util.ArrayDeque;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +106,9 @@ final class TransactionDecoder {
         isCommitted ? rows.isEmpty() : line.precommitTxnIds().isEmpty(),
         "txn_id=%d may have rows only if it is pre-committed, and precommit_txn_ids only if it is committed",
         line.txnId());
+    if (!line.commitLogIds().isEmpty()) {
+      setCommitLogIds(line);
+    }
     transactions.put(
         line.txnId(),
         transaction
@@ -114,6 +119,18 @@ final class TransactionDecoder {
             .addAllPrecommitTxnIds(line.precommitTxnIds())
             .setPrecommitTimeoutMillis(line.precommitTimeoutMillis())
             .build());
+  }
+
+  /** Only a recovery reads them. The logs are not partitions of the manifest. */
+  private void setCommitLogIds(TransactionLine line) {
+    checkValid(
+        !line.partitions().isEmpty(),
+        "txn_id=%d has commit_log_ids, but no partitions",
+        line.txnId());
+    Partition base =
+        getPartition(
+            Collections.max(line.partitions(), Comparator.comparingLong(VersionEntry::id)));
+    partitions.put(base.id(), base.withWrites(base.writes().withCommitLogIds(line.commitLogIds())));
   }
 
   private static LoggedRows decodeLoggedRows(TransactionLine line) {

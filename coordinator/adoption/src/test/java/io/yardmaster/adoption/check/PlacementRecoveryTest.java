@@ -67,7 +67,7 @@ class PlacementRecoveryTest {
                 nodeIds,
                 0,
                 findings)
-            .recoverState();
+            .recoverState(List.of());
 
     assertThat(findings).map(Finding::kind).containsExactly(Finding.Kind.DROPPED_PARTITION);
   }

@@ -98,7 +98,8 @@ class RetiredReplicaRecoveryTest {
     List<Finding> findings = new ArrayList<>();
 
     TargetState target =
-        new VersionRecovery(listed, reachedNodeIds, unreachedNodeCount, findings).recoverState();
+        new VersionRecovery(listed, reachedNodeIds, unreachedNodeCount, findings)
+            .recoverState(List.of());
     ObservedPartition recovered = requireNonNull(target.partitions().get(PARTITION_ID));
     new VersionCheck(recovered, target, reachedNodeIds, unreachedNodeCount, findings)
         .checkPartition();
@@ -144,7 +145,7 @@ class RetiredReplicaRecoveryTest {
         new TargetState(Map.of(PARTITION_ID, observed), List.of(), Map.of(), Set.of(), Set.of());
     List<Finding> findings = new ArrayList<>();
 
-    new VersionRecovery(listed, reachedNodeIds, 0, findings).recoverState();
+    new VersionRecovery(listed, reachedNodeIds, 0, findings).recoverState(List.of());
 
     assertThat(findings).extracting(Finding::kind).containsExactly(expectedKind);
   }

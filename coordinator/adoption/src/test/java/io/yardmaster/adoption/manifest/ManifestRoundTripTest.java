@@ -83,6 +83,8 @@ class ManifestRoundTripTest {
           // The manifest has only the id of a backup, and an adoption builds the rest from the
           // nodes.
           "ClusterState.precommit_redo_logs",
+          // A recovery reads the commit logs of pre-commits, and an adoption keeps none.
+          "PartitionEntry.commit_log_ids",
           "ImageEntry.precommit_redo_log",
           // An import needs their redo logs from the nodes. JournaledPrecommitExportTest has those.
           "UnfinishedTransaction.logged_rows",

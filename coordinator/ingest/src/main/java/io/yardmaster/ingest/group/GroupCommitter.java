@@ -13,6 +13,7 @@ import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.CommitLogWriter;
 import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
@@ -102,6 +103,7 @@ public final class GroupCommitter implements LoadCommitter {
         ImmutableSet.<Long>builder()
             .addAll(load.getPartitionIds())
             .addAll(IndexWrites.listSegmentIds(load.schema(), context.getImage()))
+            .addAll(CommitLogWriter.listLogIds(load.label(), context.getImage()))
             .build();
     if (queue.getQueueDelayNanos(partitionIds, nowNanos) > maxQueueDelay.toNanos()) {
       throw OverloadedPartitions.createRefusal(maxQueueDelay);

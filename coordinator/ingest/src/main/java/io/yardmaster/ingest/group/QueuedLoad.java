@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A load that waits for a transaction. It keeps its arrival, and so its order, through retries.
  *
- * @param partitionIds those of its rows, and the index segments in which it also takes a version
+ * @param partitionIds those of its rows, and the index segments and commit log in which it also
+ *     takes a version
  * @param failureCount the failed transactions that it was part of, not counting taken labels
  */
 record QueuedLoad(

@@ -13,6 +13,7 @@ import io.yardmaster.ingest.rewrite.LoadTranslator;
 import io.yardmaster.ingest.rewrite.TranslatingCommitter;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.CommitLogWriter;
 import io.yardmaster.ingest.transaction.IndexWrites;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -290,7 +291,9 @@ public final class PrecommitStore implements LoadCommitter {
         .guard()
         .checkPartitions(
             Lists.transform(commit.getPartitionsList(), PartitionWrite::getPartitionId));
-    return LoadTransaction.proposeCommit(context, commit, load.deadlineNanos());
+    return new CommitLogWriter(context)
+        .awaitLog(commit.getPartitionsList(), load.deadlineNanos())
+        .thenCompose(_ -> LoadTransaction.proposeCommit(context, commit, load.deadlineNanos()));
   }
 
   private CompletableFuture<LoadResult> handleOutcome(

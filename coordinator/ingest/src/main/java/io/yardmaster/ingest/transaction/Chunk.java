@@ -126,6 +126,13 @@ public sealed interface Chunk {
       return batches;
     }
 
+    Rows withSegmentWrite(long segmentId, IndexWrites.SegmentWrite write) {
+      Map<Long, IndexWrites.SegmentWrite> segments = new TreeMap<>(indexWrites.segments());
+      segments.put(segmentId, write);
+      return new Rows(
+          sourceBatches, batches, effects, new IndexWrites(indexWrites.maintainedIds(), segments));
+    }
+
     @Override
     public Collection<Long> partitionIds() {
       return Sets.union(batches.keySet(), indexWrites.segments().keySet());

@@ -7,7 +7,6 @@ import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
@@ -19,10 +18,8 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +133,14 @@ public final class LoadTransaction {
         .thenComposeAsync(
             transaction -> {
               transaction.commitPermit = commitPermit;
-              return transaction.commit(rows, labels, options, deadlineNanos);
+              return transaction
+                  .abortOnFailure(
+                      CompletableFuture.completedFuture(rows)
+                          .thenCompose(
+                              chunk ->
+                                  new CommitLogWriter(context)
+                                      .addEntries(chunk, labels, transaction.txnId)))
+                  .thenCompose(chunk -> transaction.commit(chunk, labels, options, deadlineNanos));
             },
             context.loop());
   }
@@ -212,7 +216,8 @@ public final class LoadTransaction {
   private CompletableFuture<Void> sendChunk(Chunk encoded, boolean last, long deadlineNanos) {
     // A segment can be dropped or fail during each of the two waits.
     Chunk awaited = companions.removeUnwritableSegments(encoded);
-    return awaitReplicas(awaited.partitionIds(), deadlineNanos)
+    return context
+        .awaitReplicas(awaited.partitionIds(), deadlineNanos)
         .thenCompose(
             _ -> {
               Chunk chunk = companions.removeUnwritableSegments(awaited);
@@ -259,19 +264,6 @@ public final class LoadTransaction {
     List<WrittenChunk> writtenChunks = chunk.splitByPartition(txnId, chunkCount, schema);
     chunkCount += writtenChunks.size();
     context.cluster().changes().onWrite(writtenChunks);
-  }
-
-  /** A partition is in the image a moment before the nodes have created its replicas. */
-  private CompletableFuture<?> awaitReplicas(Collection<Long> partitionIds, long deadlineNanos) {
-    Predicate<MetadataImage> hasReplicas = image -> image.areReplicasCreated(partitionIds);
-    if (hasReplicas.test(context.getImage())) {
-      return CompletableFuture.allOf();
-    }
-    return context
-        .cluster()
-        .metadata()
-        .awaitImage(hasReplicas, context.getRemainingTime(deadlineNanos))
-        .thenApplyAsync(image -> image, context.loop());
   }
 
   /**

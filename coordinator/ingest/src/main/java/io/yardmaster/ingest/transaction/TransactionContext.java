@@ -12,9 +12,11 @@ import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -99,6 +101,21 @@ public record TransactionContext(
   /** Starts {@code action} on the event loop. What it throws fails the returned future. */
   public <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
     return CompletableFuture.supplyAsync(action, loop).thenCompose(future -> future);
+  }
+
+  /**
+   * A partition is in the image a moment before the nodes have created its replicas. If this waits,
+   * it completes on the event loop.
+   */
+  CompletableFuture<?> awaitReplicas(Collection<Long> partitionIds, long deadlineNanos) {
+    Predicate<MetadataImage> hasReplicas = image -> image.areReplicasCreated(partitionIds);
+    if (hasReplicas.test(getImage())) {
+      return CompletableFuture.allOf();
+    }
+    return cluster
+        .metadata()
+        .awaitImage(hasReplicas, getRemainingTime(deadlineNanos))
+        .thenApplyAsync(image -> image, loop);
   }
 
   /**

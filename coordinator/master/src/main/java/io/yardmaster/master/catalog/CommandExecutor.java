@@ -223,8 +223,10 @@ public final class CommandExecutor {
                 .formatted(command.getRecover().getName()));
       }
       CatalogConflicts.checkKeptPartitions(requested, image);
-      // A redo log is part of a load, which a full catalog does not refuse.
-      if (!command.hasCreatePrecommitRedoLog() && !command.hasRelocateLoggedRows()) {
+      // A redo log or commit log is part of a load, which a full catalog does not refuse.
+      if (!command.hasCreatePrecommitRedoLog()
+          && !command.hasCreateCommitLog()
+          && !command.hasRelocateLoggedRows()) {
         CatalogConflicts.checkPrecommits(image, preview.image());
         CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
         TableSwapCheck.checkLaterLoads(requested, image);

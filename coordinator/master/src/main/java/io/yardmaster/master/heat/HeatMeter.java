@@ -1,6 +1,7 @@
 package io.yardmaster.master.heat;
 
 import io.yardmaster.master.compaction.NodeCapacities;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -110,7 +111,7 @@ public final class HeatMeter {
     }
     long rowCount = sample.writtenRowCounts.get(partitionId);
     writtenRowCount += rowCount * partition.layout().getReplicationFactor();
-    if (PrecommitRedoLogs.isRedoLog(partition)) {
+    if (PrecommitRedoLogs.isRedoLog(partition) || CommitLogs.isCommitLog(partition)) {
       return;
     }
     double versionCount =

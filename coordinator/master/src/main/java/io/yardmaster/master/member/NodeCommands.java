@@ -2,6 +2,7 @@ package io.yardmaster.master.member;
 
 import com.google.common.collect.Iterators;
 import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -60,13 +61,19 @@ public final class NodeCommands {
   public static ReplicaDefinition defineReplica(
       Partition partition, int bucket, long replicaId, Schema schema) {
     return ReplicaDefinition.newBuilder()
-        .setTableId(
-            Companions.isSegment(partition) ? Companions.STORAGE_TABLE_ID : partition.tableId())
+        .setTableId(getStorageTableId(partition))
         .setPartitionId(partition.getStoragePartitionId(bucket))
         .setTabletId(partition.layout().getTabletId(bucket))
         .setReplicaId(replicaId)
         .setSchema(schema)
         .build();
+  }
+
+  private static long getStorageTableId(Partition partition) {
+    if (CommitLogs.isCommitLog(partition)) {
+      return CommitLogs.STORAGE_TABLE_ID;
+    }
+    return Companions.isSegment(partition) ? Companions.STORAGE_TABLE_ID : partition.tableId();
   }
 
   /** Returns the versions of a committed transaction that concern the replicas on one node. */

@@ -3,6 +3,7 @@ package io.yardmaster.master.repair;
 import io.yardmaster.cluster.proto.MoveReason;
 import io.yardmaster.master.heat.HeatMap;
 import io.yardmaster.master.heat.NodeLoads;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
@@ -150,6 +151,7 @@ final class Rebalancer {
     List<Partition> partitions =
         drawPartitions()
             .filter(partition -> partition.created() && !PrecommitRedoLogs.isRedoLog(partition))
+            .filter(partition -> !CommitLogs.isCommitLog(partition))
             .filter(
                 partition ->
                     !cluster.heat().hasLongRetainedHistory(partition)

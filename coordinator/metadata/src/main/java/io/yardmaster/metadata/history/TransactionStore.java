@@ -7,6 +7,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
@@ -328,8 +329,9 @@ public record TransactionStore(VersionedStore store, MetadataImage image) {
   public boolean isReplicaRetired(ReplicaInfo replica) {
     long replicaId = replica.getReplicaId();
     if (replica.getTableId() == PrecommitRedoLogs.TABLE_ID
-        || replica.getTableId() == Companions.STORAGE_TABLE_ID) {
-      // After an adoption or a forced recovery too, only a placed redo log or segment is ever read.
+        || replica.getTableId() == Companions.STORAGE_TABLE_ID
+        || replica.getTableId() == CommitLogs.STORAGE_TABLE_ID) {
+      // After an adoption or a forced recovery too, only a placed log or segment is ever read.
       return replicaId < image.nextId() && !image.isPlaced(replica);
     }
     return isAdopted(replicaId)

@@ -184,7 +184,9 @@ record CommitPreconditions(MetadataDelta delta) {
   private Optional<CommitRefusal> findWriteConflict(Commit commit) {
     if (JournaledPrecommits.isSecondPhase(commit)) {
       // Conflicts were decided at the pre-commits, which have held other writes off since.
-      return findUnwritablePartition(commit).or(() -> findRowCountMismatch(commit));
+      return findUnwritablePartition(commit)
+          .or(() -> findRowCountMismatch(commit))
+          .or(() -> findMissingLogEntry(commit));
     }
     if (!JournaledPrecommits.hasCapacity(delta.cluster, commit)) {
       return refuse(
@@ -216,6 +218,17 @@ record CommitPreconditions(MetadataDelta delta) {
     return new JournaledPrecommitReplay(delta).hasMatchingRowCounts(commit)
         ? Optional.empty()
         : refuse(AbortCause.REQUESTED, "its row counts differ from those of its pre-commits");
+  }
+
+  private Optional<CommitRefusal> findMissingLogEntry(Commit commit) {
+    return new CommitLogReplay(delta)
+        .findUnloggedPartition(commit)
+        .flatMap(
+            base ->
+                refuse(
+                    AbortCause.NO_REPLICA_MAJORITY,
+                    "no commit log of partitionId=%d has staged its entries",
+                    base.id()));
   }
 
   private Optional<CommitRefusal> findDeletionConflict(Commit commit) {

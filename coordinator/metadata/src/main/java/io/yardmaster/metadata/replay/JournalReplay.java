@@ -258,6 +258,8 @@ public final class JournalReplay {
       case CREATE_PRECOMMIT_REDO_LOG ->
           objectId =
               new PrecommitRedoLogReplay(delta).createRedoLog(command.getCreatePrecommitRedoLog());
+      case CREATE_COMMIT_LOG ->
+          objectId = new CommitLogReplay(delta).createLog(command.getCreateCommitLog());
       case RELOCATE_LOGGED_ROWS ->
           new PrecommitRedoLogReplay(delta).relocateRows(command.getRelocateLoggedRows());
       case OPEN_ID_BLOCK ->

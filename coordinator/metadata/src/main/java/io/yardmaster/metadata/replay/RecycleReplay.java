@@ -295,6 +295,7 @@ record RecycleReplay(MetadataDelta delta) {
       case PARTITION, UNRECOGNIZED -> {
         new LabelReplay(delta).recordPurge(delta.getPartition(id));
         new CompanionReplay(delta).recordPurge(delta.getPartition(id));
+        new CommitLogReplay(delta).purgeLogs(id);
         new RewriteReplay(delta).recordPurge(delta.getPartition(id));
         delta.purgePartition(id);
       }

@@ -3,6 +3,7 @@ package io.yardmaster.metadata.replay;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
@@ -39,7 +40,7 @@ record ReplicationReplay(MetadataDelta delta) {
     }
     checkFactor(previous, factor);
     for (Partition partition : delta.partitions.values()) {
-      if (partition.tableId() == previous.id()) {
+      if (partition.tableId() == previous.id() && !CommitLogs.isCommitLog(partition)) {
         setTarget(
             partition,
             Companions.isSegment(partition) ? factor : partition.getTargetReplicationFactor());
@@ -84,7 +85,9 @@ record ReplicationReplay(MetadataDelta delta) {
     delta.toImage().requireFinalCutOver(operation);
   }
 
-  private void setTarget(Partition partition, int factor) {
+  /** Its {@link CommitLogs} follow the partition. */
+  void setTarget(Partition partition, int factor) {
+    partition.writes().commitLogIds().forEach(id -> setTarget(delta.getPartition(id), factor));
     if (partition.definition().getReplicationFactor() == factor) {
       return;
     }

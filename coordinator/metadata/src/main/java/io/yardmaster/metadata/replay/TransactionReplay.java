@@ -126,6 +126,7 @@ record TransactionReplay(MetadataDelta delta) {
           transaction.getStatus().toBuilder().setLostRowsDiscarded(true).build();
       putUnfinished(transaction.toBuilder().setStatus(status));
       new CompanionReplay(delta).recordDiscard(status);
+      new CommitLogReplay(delta).recordDiscard(status);
       new StreamReplay(delta).pauseAfterDiscard(transaction);
       delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }

@@ -201,7 +201,8 @@ public final class ImageDecoder {
             entry.getLastDeletionIndex(),
             List.copyOf(entry.getRetainedPredicatesList()),
             entry.getFirstLoadIndex(),
-            entry.getLastLoadIndex()));
+            entry.getLastLoadIndex(),
+            List.copyOf(entry.getCommitLogIdsList())));
   }
 
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {

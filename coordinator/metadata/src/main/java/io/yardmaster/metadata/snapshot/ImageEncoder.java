@@ -191,6 +191,7 @@ public final class ImageEncoder {
             .setLastDeletionIndex(partition.writes().lastDeletionIndex())
             .setFirstLoadIndex(partition.writes().firstLoadIndex())
             .setLastLoadIndex(partition.writes().lastLoadIndex())
+            .addAllCommitLogIds(partition.writes().commitLogIds())
             .addAllRetainedPredicates(partition.writes().retainedPredicates())
             .setRowCount(partition.statistics().loadedRowCount())
             .setMergedRowCount(partition.statistics().mergedRowCount())

@@ -66,6 +66,19 @@ class JournaledPrecommitReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void refusesSecondPhaseThatLeavesOutCommitLog() {
+    Command.Builder command = Command.newBuilder();
+    command.getCreateCommitLogBuilder().setPartitionId(getPartition("p10").id());
+    long logId = execute(command).getObjectId();
+    TransactionStatus precommit = commit(newPrecommit("label"));
+
+    assertThat(commit(newSecondPhase(precommit)).getAbortReason()).contains("no commit log");
+
+    assertState(TransactionState.PRECOMMITTED, precommit);
+    assertThat(execute(command).getObjectId()).isEqualTo(logId);
+  }
+
+  @Test
   void commitsWithoutWriteOnceItsPartitionsArePurged() {
     TransactionStatus precommit = commit(newPrecommit("label"));
     Command.DropTable.Builder drop = Command.DropTable.newBuilder().setTableId(tableId);

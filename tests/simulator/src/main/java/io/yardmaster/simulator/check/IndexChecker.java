@@ -10,6 +10,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.IndexFormat;
 import io.yardmaster.metadata.MetadataImage;
@@ -17,6 +18,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Companion;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
@@ -24,6 +26,7 @@ import io.yardmaster.protocol.WriteRowsRequest;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +34,7 @@ import java.util.stream.Collectors;
 /**
  * Checks that an index has an entry for each committed row of the partitions for which the catalog
  * calls it complete. It knows only the requests to the nodes, and that a BIGINT is its own hash.
+ * The segments of {@link CommitLogs} must name exactly the pre-commits of their transactions.
  */
 final class IndexChecker {
   private record Entry(long value, long basePartitionId) {}
@@ -59,13 +63,17 @@ final class IndexChecker {
   /** Call it once for each transaction that commits, with the image after it. */
   void checkCommit(TransactionStatus transaction, MetadataImage image) {
     ListMultimap<Long, Write> added = ArrayListMultimap.create();
+    Set<Long> loggedTxnIds = new HashSet<>();
     for (PartitionWrite partitionWrite : transaction.getPartitionsList()) {
       Partition partition = image.getPartition(partitionWrite.getPartitionId());
       for (Write write : writesByTxnId.get(transaction.getTxnId())) {
         if (partition.layout().findBucket(write.tabletId()) < 0) {
           continue;
         }
-        if (Companions.isSegment(partition)) {
+        if (CommitLogs.isCommitLog(partition)) {
+          scheduler.incrementCounter("commit log: entries committed");
+          Arrays.stream(readColumn(write, /* columnId= */ 0)).forEach(loggedTxnIds::add);
+        } else if (Companions.isSegment(partition)) {
           scheduler.incrementCounter("index: entries committed");
           long[] values = readColumn(write, IndexFormat.HASH_COLUMN);
           long[] partitionIds = readColumn(write, IndexFormat.PARTITION_COLUMN);
@@ -79,6 +87,7 @@ final class IndexChecker {
     }
     writesByPartitionId.putAll(added);
     checkWrites(added, image);
+    checkCommitLog(transaction, loggedTxnIds, image);
   }
 
   void checkCatalog(MetadataImage before, MetadataImage after) {
@@ -90,7 +99,12 @@ final class IndexChecker {
               .flatMap(companion -> companion.getSegmentsList().stream())
               .map(Companion.Segment::getPartitionId)
               .collect(Collectors.toSet());
-      Set<Long> segmentIds = Maps.filterValues(after.partitions(), Companions::isSegment).keySet();
+      Set<Long> segmentIds =
+          Maps.filterValues(
+                  after.partitions(),
+                  partition ->
+                      Companions.isSegment(partition) && !CommitLogs.isCommitLog(partition))
+              .keySet();
       scheduler.checkRule(
           listedIds.equals(segmentIds),
           Rule.INDEX,
@@ -98,6 +112,20 @@ final class IndexChecker {
           listedIds,
           segmentIds);
     }
+  }
+
+  /** A group that began before the feature level was raised has no entries. */
+  private void checkCommitLog(
+      TransactionStatus transaction, Set<Long> loggedTxnIds, MetadataImage image) {
+    UnfinishedTransaction shared = image.unfinishedTransactions().get(transaction.getTxnId());
+    Set<Long> expectedIds = shared == null ? Set.of() : Set.copyOf(shared.getPrecommitTxnIdsList());
+    scheduler.checkRule(
+        loggedTxnIds.isEmpty() || loggedTxnIds.equals(expectedIds),
+        Rule.S4,
+        "txnId=%d logged the pre-commits %s, expected %s",
+        transaction.getTxnId(),
+        loggedTxnIds,
+        expectedIds);
   }
 
   private void checkWrites(ListMultimap<Long, Write> writes, MetadataImage image) {

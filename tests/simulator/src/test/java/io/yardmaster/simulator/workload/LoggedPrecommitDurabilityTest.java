@@ -100,12 +100,13 @@ class LoggedPrecommitDurabilityTest extends ScriptedFixture {
   void abortDropsSealedLog() {
     long txnId = precommitRow();
     restartCoordinators();
-    assertThat(voters).allMatch(node -> node.getModel().getReplicas().size() == 2);
+    assertThat(voters).allMatch(node -> node.getModel().getReplicas().size() == 3);
 
     getResult(
         getServices().context().master().abort(Abort.newBuilder().setTxnId(txnId).build(), STEP));
 
-    assertThat(voters).allMatch(node -> node.getModel().getReplicas().size() == 1);
+    // The table and its commit log remain.
+    assertThat(voters).allMatch(node -> node.getModel().getReplicas().size() == 2);
     assertConvergedWithRowCount(1);
   }
 

@@ -39,7 +39,8 @@ class LoggedPrecommitTest extends JournaledPrecommitTest {
 
     assertRowCount(6);
     assertThat(listLogs()).isEmpty();
-    assertThat(voters).allMatch(node -> node.getModel().getReplicas().size() == 1);
+    assertThat(voters)
+        .allMatch(node -> node.getModel().getReplicas().size() == 2); // With the commit log.
   }
 
   @Test

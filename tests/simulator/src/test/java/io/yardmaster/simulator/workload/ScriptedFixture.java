@@ -13,6 +13,7 @@ import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.metadata.CommitLogs;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.Replica;
@@ -204,7 +205,8 @@ abstract class ScriptedFixture {
     return Iterables.getOnlyElement(
         Iterables.filter(
             cluster.getCommittedImage().partitions().values(),
-            partition -> !PrecommitRedoLogs.isRedoLog(partition)));
+            partition ->
+                !PrecommitRedoLogs.isRedoLog(partition) && !CommitLogs.isCommitLog(partition)));
   }
 
   Tablet getTablet() {
