@@ -292,6 +292,8 @@ scopePart: '*' | identifier;
 
 clusterStatement
   : 'ALTER' 'SYSTEM' 'ADD' 'BACKEND' stringList propertiesClause?                #addNodes
+  | 'ALTER' 'SYSTEM' 'MODIFY' 'BACKEND' stringList 'SET' propertyList            #modifyNodes
+  | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' 'ZONE' STRING_LITERAL    #decommissionZone
   | 'ALTER' 'SYSTEM' ('DROP' | 'DROPP') 'BACKEND' stringList                     #dropNodes
   | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' 'BACKEND' stringList     #decommissionNodes
   | 'ALTER' 'SYSTEM' ('ADD' | drop='DROP') ('FOLLOWER' | observer='OBSERVER') STRING_LITERAL

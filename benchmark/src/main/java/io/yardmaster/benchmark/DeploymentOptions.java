@@ -163,7 +163,8 @@ final class DeploymentOptions {
             limitProcessors(requirements.coordinators().overrideWith(requestedSpec.coordinators())),
             requestedSpec.observerCount(),
             retention.map(PreloadRetention::createPreloadGroup).orElse(nodes),
-            ports);
+            ports,
+            requestedSpec.zoneCount());
     Optional<CpuAffinity> affinity =
         coordinatorCoreCount.map(
             coreCount ->

@@ -27,6 +27,9 @@ record ExternalBuild(Path root) {
             "--directory=" + directory,
             "--base-port=" + spec.ports().httpPort(),
             "--observers=" + spec.observerCount());
+    if (spec.zoneCount() > 0) {
+      builder.command().add("--zones=" + spec.zoneCount());
+    }
     addGroupOptions(builder.command(), "coordinator", spec.coordinators());
     addGroupOptions(builder.command(), "node", spec.nodes());
     builder.environment().put("YARDMASTER_SKIP_BUILD", "1");

@@ -25,6 +25,12 @@ public final class MemberOptions {
   int observerCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Assigns the nodes and the coordinators in turn to N zones (default: none).")
+  int zoneCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "N",
       description = "Uses ports from N upward: 60, and one for each node.")
@@ -67,6 +73,7 @@ public final class MemberOptions {
         new MemberGroup(coordinatorCount, coordinatorSettings, coordinatorJvmOptions),
         observerCount,
         new MemberGroup(nodeCount, mergedNodeSettings, nodeJvmOptions),
-        ports);
+        ports,
+        zoneCount);
   }
 }

@@ -76,6 +76,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     ownStatus =
         CoordinatorStatus.newBuilder()
             .setName(settings.get(CoordinatorSettings.NAME))
+            .setZone(settings.get(CoordinatorSettings.ZONE))
             .setRpcAddress(settings.get(CoordinatorSettings.RPC_ADDRESS))
             .setMysqlAddress(settings.get(CoordinatorSettings.MYSQL_ADDRESS))
             .setHttpAddress(settings.get(CoordinatorSettings.HTTP_ADDRESS))
@@ -205,7 +206,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             addOwnStatus(ownerCandidates.updateCandidates(members, loop.nanoTime())),
             epoch,
             loop.nanoTime() + MAX_STATUS_AGE.toNanos());
-    prober.updateStatus(status);
+    prober.updateStatus(status, ownStatus.getZone());
     ownerExchange.updatePlan(status);
   }
 

@@ -9,6 +9,11 @@ public final class CoordinatorSettings {
   public static final Setting<String> NAME =
       Setting.ofString(
           "name", "coordinator", "Name of this coordinator in logs and SHOW FRONTENDS.");
+  public static final Setting<String> ZONE =
+      Setting.ofString(
+          "zone",
+          "",
+          "The tag.zone of the storage nodes near this coordinator, which its scans prefer.");
   public static final Setting<Path> DATA_DIRECTORY =
       new Setting<>(
           "data_directory",

@@ -19,6 +19,7 @@ import io.yardmaster.simulator.workload.EmptyTierAdoption;
 import io.yardmaster.simulator.workload.IndexWorkload;
 import io.yardmaster.simulator.workload.JobWorkload;
 import io.yardmaster.simulator.workload.Workload;
+import io.yardmaster.simulator.workload.ZoneWorkload;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ public final class Simulation {
   /** From here on, each odd seed also has an {@link IndexWorkload}. */
   static final long FIRST_INDEX_SEED = 101;
 
+  /** From here on, each seed also has a {@link ZoneWorkload}. */
+  static final long FIRST_ZONE_SEED = 1_000_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
@@ -52,6 +56,7 @@ public final class Simulation {
   private final JobWorkload jobs;
   private final IndexWorkload indexes;
   private final boolean hasIndexes;
+  private final Optional<ZoneWorkload> zones;
   private final ClusterInspector inspector;
 
   /**
@@ -63,7 +68,8 @@ public final class Simulation {
   public record Result(
       long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
 
-  private Simulation(Scheduler scheduler, DeltaDefect deltaDefect, boolean hasIndexes) {
+  private Simulation(
+      Scheduler scheduler, DeltaDefect deltaDefect, boolean hasIndexes, boolean hasZones) {
     this.hasIndexes = hasIndexes;
     this.scheduler = scheduler;
     scenario = Scenario.drawScenario(scheduler);
@@ -73,6 +79,7 @@ public final class Simulation {
     dashboards = new DashboardWorkload(scheduler, cluster);
     jobs = new JobWorkload(scheduler, cluster);
     indexes = new IndexWorkload(scheduler, cluster);
+    zones = hasZones ? Optional.of(new ZoneWorkload(scheduler, cluster)) : Optional.empty();
     inspector = new ClusterInspector(cluster);
   }
 
@@ -89,7 +96,10 @@ public final class Simulation {
     Optional<Violation> violation = Optional.empty();
     try {
       new Simulation(
-              scheduler, deltaDefect, /* hasIndexes= */ seed >= FIRST_INDEX_SEED && seed % 2 == 1)
+              scheduler,
+              deltaDefect,
+              /* hasIndexes= */ seed >= FIRST_INDEX_SEED && seed % 2 == 1,
+              /* hasZones= */ seed >= FIRST_ZONE_SEED)
           .runRounds();
     } catch (Violation e) {
       violation = Optional.of(e);
@@ -135,6 +145,7 @@ public final class Simulation {
       indexes.startTraffic();
     }
     faults.startFaults();
+    zones.ifPresent(ZoneWorkload::startFaults);
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
       scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::raiseFeatureLevel);
@@ -150,6 +161,12 @@ public final class Simulation {
     dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
     jobs.stopTraffic();
     indexes.stopTraffic();
+    zones.ifPresent(
+        zoneWorkload -> {
+          zoneWorkload.stopFaults();
+          runUntilResolved(
+              () -> zoneWorkload.findUnansweredRequest().or(zoneWorkload::untagDestroyedNodes));
+        });
 
     MetadataImage target = cluster.getCommittedImage();
     runUntilResolved(() -> inspector.findUnrepairedTablet(target));

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 100;
+  private static final int ZONE_SEED_COUNT = 20;
   private static final int INDEX_SEED_COUNT = 30;
 
   @Test
@@ -76,6 +77,20 @@ class SimulationTest {
             results.stream().flatMap(result -> result.counters().elementSet().stream()).distinct())
         .contains(
             "index: entries committed", "index: incomplete partition", "command: ADD_SEGMENT");
+  }
+
+  @Test
+  void keepsPromisesWhileZonesAreLost() {
+    List<Simulation.Result> results =
+        LongStream.range(0, ZONE_SEED_COUNT)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(Simulation.FIRST_ZONE_SEED + index, null))
+            .toList();
+
+    results.forEach(
+        result ->
+            assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
+    assertThat(results).anyMatch(result -> result.counters().contains("fault: ZONE_LOSS"));
   }
 
   @ParameterizedTest

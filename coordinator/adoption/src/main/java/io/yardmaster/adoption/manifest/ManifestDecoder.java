@@ -165,6 +165,7 @@ final class ManifestDecoder {
   }
 
   private void addNode(NodeLine line) {
+    checkFormat(!line.zone().isEmpty(), "zone", ManifestLine.LATEST_FORMAT_VERSION);
     checkValid(
         HostAndPort.fromString(line.address()).hasPort(),
         "Invalid address='%s': expected host:port",
@@ -181,6 +182,7 @@ final class ManifestDecoder {
             .setId(line.id())
             .setAddress(line.address())
             .setRack(line.rack())
+            .setZone(line.zone())
             .setDecommissioning(line.decommissioning())
             .build());
   }

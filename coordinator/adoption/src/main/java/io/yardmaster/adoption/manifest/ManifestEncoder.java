@@ -68,6 +68,9 @@ record ManifestEncoder(MetadataImage image) {
                         node.getId(),
                         node.getAddress(),
                         node.getRack(),
+                        getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
+                            ? node.getZone()
+                            : "",
                         node.getDecommissioning())),
         image.accounts().roles().values().stream().map(AccountCodec::encodeRole),
         image.accounts().users().values().stream().map(AccountCodec::encodeUser),

@@ -41,7 +41,7 @@ sealed interface ManifestLine {
       int formatVersion, long clusterId, long nextId, long nextTxnId, long epoch, long journalIndex)
       implements ManifestLine {}
 
-  record NodeLine(long id, String address, String rack, boolean decommissioning)
+  record NodeLine(long id, String address, String rack, String zone, boolean decommissioning)
       implements ManifestLine {}
 
   record RoleLine(String name, List<GrantEntry> grants) implements ManifestLine {}

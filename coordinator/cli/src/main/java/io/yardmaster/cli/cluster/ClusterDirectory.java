@@ -122,6 +122,9 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
     switch (member.kind()) {
       case COORDINATOR -> {
         settings.setProperty("name", member.name());
+        if (spec.zoneCount() > 0) {
+          settings.setProperty("zone", spec.getZone(member));
+        }
         settings.setProperty("rpc_address", member.address());
         if (!member.address().equals(member.listenAddress())) {
           settings.setProperty("rpc_listen_address", member.listenAddress());

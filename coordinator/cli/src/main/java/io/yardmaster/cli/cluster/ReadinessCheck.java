@@ -4,6 +4,7 @@ import io.yardmaster.cli.cluster.CoordinatorClient.Health;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -82,15 +83,27 @@ final class ReadinessCheck {
     return addedNodes;
   }
 
+  private static String formatAddresses(List<Member> nodes) {
+    return nodes.stream().map(Member::address).collect(Collectors.joining("', '", "'", "'"));
+  }
+
   private String addNodes(Member master) {
     addedNodes = true;
     try {
-      master
-          .client()
-          .executeSql(
-              cluster.getNodes().stream()
-                  .map(Member::address)
-                  .collect(Collectors.joining("\", \"", "ALTER SYSTEM ADD BACKEND \"", "\"")));
+      // One statement adds all nodes, so that an interrupted start leaves none out.
+      master.client().executeSql("ALTER SYSTEM ADD BACKEND " + formatAddresses(cluster.getNodes()));
+      cluster.getNodes().stream()
+          .collect(Collectors.groupingBy(cluster.getDirectory().spec()::getZone))
+          .forEach(
+              (zone, nodes) -> {
+                if (!zone.isEmpty()) {
+                  master
+                      .client()
+                      .executeSql(
+                          "ALTER SYSTEM MODIFY BACKEND %s SET ('tag.zone' = '%s')"
+                              .formatted(formatAddresses(nodes), zone));
+                }
+              });
       return "the nodes have not registered";
     } catch (ClusterException e) {
       return String.valueOf(e.getMessage());

@@ -4,6 +4,7 @@ import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -21,11 +22,9 @@ import java.util.function.Supplier;
  */
 public final class ClusterTopology implements Topology {
   private static final long NO_PENALTY = Long.MIN_VALUE;
-  private static final int AVERAGED_PROBE_COUNT = 4;
 
   private static final class NodeState {
     final AtomicLong penaltyEndNanos = new AtomicLong(NO_PENALTY);
-    final AtomicLong latencyNanos = new AtomicLong();
   }
 
   private final Supplier<MetadataImage> imageSupplier;
@@ -37,6 +36,7 @@ public final class ClusterTopology implements Topology {
       new AtomicReference<>(new Long2ObjectOpenHashMap<>());
 
   private volatile LongSet deadNodeIds = new LongOpenHashSet();
+  private volatile LongSet ownZoneNodeIds = new LongOpenHashSet();
   private volatile List<String> unreachableAddresses = List.of();
   private volatile boolean isolated;
 
@@ -47,8 +47,8 @@ public final class ClusterTopology implements Topology {
   }
 
   @Override
-  public String getLocation(long nodeId, FailureDomain domain) {
-    return domain.getName(imageSupplier.get().getNode(nodeId));
+  public boolean isInOwnZone(long nodeId) {
+    return ownZoneNodeIds.contains(nodeId);
   }
 
   @Override
@@ -70,12 +70,6 @@ public final class ClusterTopology implements Topology {
     getOrCreateState(nodeId)
         .penaltyEndNanos
         .accumulateAndGet(clock.nanoTime() + duration.toNanos(), Math::max);
-  }
-
-  @Override
-  public long getLatencyNanos(long nodeId) {
-    NodeState state = statesByNodeId.get().get(nodeId);
-    return state == null ? 0 : state.latencyNanos.get();
   }
 
   @Override
@@ -102,16 +96,20 @@ public final class ClusterTopology implements Topology {
                 .mapToLong(NodeStatus::getNodeId));
   }
 
+  /** Takes the nodes of this coordinator's {@code zone}, which may be empty, from the image. */
+  public void updateOwnZone(String zone) {
+    if (!zone.isEmpty()) {
+      ownZoneNodeIds =
+          LongOpenHashSet.toSet(
+              imageSupplier.get().nodes().values().stream()
+                  .filter(node -> node.getZone().equals(zone))
+                  .mapToLong(StorageNode::getId));
+    }
+  }
+
   void updateReachability(List<String> unreachableAddresses, boolean isolated) {
     this.unreachableAddresses = unreachableAddresses;
     this.isolated = isolated;
-  }
-
-  void recordLatency(long nodeId, long sampleNanos) {
-    getOrCreateState(nodeId)
-        .latencyNanos
-        .updateAndGet(
-            mean -> mean == 0 ? sampleNanos : mean + (sampleNanos - mean) / AVERAGED_PROBE_COUNT);
   }
 
   void removeDroppedNodes() {

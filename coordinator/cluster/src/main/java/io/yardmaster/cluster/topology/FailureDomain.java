@@ -8,30 +8,32 @@ import io.yardmaster.metadata.proto.StorageNode;
  */
 public enum FailureDomain {
   HOST,
-  RACK,
 
-  /** The journal has no zones, so all nodes are in one. */
+  /** Racks of different zones are distinct, even if they have one tag. */
+  RACK,
   ZONE;
 
-  private static final String DEFAULT_ZONE = "default";
-
-  /** Returns the name of the unit that contains {@code node}; empty for a node without a rack. */
+  /** Returns the name of the unit that contains {@code node}; empty if it lacks that tag. */
   public String getName(StorageNode node) {
     return switch (this) {
       case HOST -> node.getAddress().substring(0, Math.max(0, findPortSeparator(node)));
-      case RACK -> node.getRack();
-      case ZONE -> DEFAULT_ZONE;
+      case RACK -> node.getRack().isEmpty() ? "" : node.getZone() + "/" + node.getRack();
+      case ZONE -> node.getZone();
     };
   }
 
-  /** Returns whether both nodes are in one unit. A node without a rack shares none. */
+  /** Returns whether both nodes are in one unit. A node without that tag shares none. */
   public boolean isShared(StorageNode node, StorageNode other) {
-    if (this == HOST) {
-      // Placement compares each candidate node, and a substring would allocate.
-      return node.getAddress().regionMatches(0, other.getAddress(), 0, findPortSeparator(node) + 1);
-    }
-    String name = getName(node);
-    return !name.isEmpty() && name.equals(getName(other));
+    // Placement compares each candidate node, and getName would allocate.
+    return switch (this) {
+      case HOST ->
+          node.getAddress().regionMatches(0, other.getAddress(), 0, findPortSeparator(node) + 1);
+      case RACK ->
+          !node.getRack().isEmpty()
+              && node.getRack().equals(other.getRack())
+              && node.getZone().equals(other.getZone());
+      case ZONE -> !node.getZone().isEmpty() && node.getZone().equals(other.getZone());
+    };
   }
 
   private static int findPortSeparator(StorageNode node) {

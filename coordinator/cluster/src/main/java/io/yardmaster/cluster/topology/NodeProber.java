@@ -95,9 +95,10 @@ public final class NodeProber {
   }
 
   /** Passes the master's latest status to the topology, and probes one of its dead nodes. */
-  public void updateStatus(ClusterStatus status) {
+  public void updateStatus(ClusterStatus status, String ownZone) {
     this.status = status;
     topology.updateLiveness(status);
+    topology.updateOwnZone(ownZone);
     long[] deadNodeIds =
         status.getNodesList().stream()
             .filter(node -> !node.getAlive())
@@ -139,11 +140,7 @@ public final class NodeProber {
   }
 
   private CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
-    long startNanos = loop.nanoTime();
-    CompletableFuture<Reply> reply =
-        sendProbe(image, nodeId, image.newRequest(nodeId).setGetReplicas(PROBE));
-    var _ = reply.thenRun(() -> topology.recordLatency(nodeId, loop.nanoTime() - startNanos));
-    return reply;
+    return sendProbe(image, nodeId, image.newRequest(nodeId).setGetReplicas(PROBE));
   }
 
   private CompletableFuture<Reply> sendProbe(
@@ -231,6 +228,8 @@ public final class NodeProber {
           && node.getLastHeartbeatMillis() != earlierMillis
           && node.getLastHeartbeatMillis() != 0) {
         nodeIds.add(node.getNodeId());
+        // Until the next round has ended, so that no scan has to fail on the node first.
+        topology.penalizeNode(node.getNodeId(), TIMEOUT.plus(INTERVAL.multipliedBy(2)));
       }
     }
     boolean reachedMajorities = reachesMajorities;

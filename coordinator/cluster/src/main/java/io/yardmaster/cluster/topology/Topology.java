@@ -4,12 +4,12 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * This coordinator's view of the storage nodes. Health and latency are hints: no safety rule
- * depends on them. Thread-safe; reading them takes no lock and allocates nothing.
+ * This coordinator's view of the storage nodes. Health and load are hints: no safety rule depends
+ * on them. Thread-safe; reading them takes no lock and allocates nothing.
  */
 public interface Topology {
-  /** Returns {@link FailureDomain#getName} of a node that is in the current image. */
-  String getLocation(long nodeId, FailureDomain domain);
+  /** Returns whether the node and this coordinator have a zone, and the same one. */
+  boolean isInOwnZone(long nodeId);
 
   /** Returns false if the master has found the node dead; true if it has not, or not yet. */
   boolean isAlive(long nodeId);
@@ -19,9 +19,6 @@ public interface Topology {
 
   /** Makes a live node {@link NodeHealth#PENALIZED} for at least {@code duration}. */
   void penalizeNode(long nodeId, Duration duration);
-
-  /** Returns the moving average of the round trips of probes to the node, or 0 before the first. */
-  long getLatencyNanos(long nodeId);
 
   /** Returns the load of the nodes, as the scans of this coordinator have found it. */
   ScanMeter getScanMeter();

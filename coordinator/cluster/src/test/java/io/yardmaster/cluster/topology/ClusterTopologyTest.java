@@ -37,17 +37,34 @@ class ClusterTopologyTest {
       new NodeProber(topology, this::createImage, this::callNode, loop);
 
   @Test
-  void namesLocationsAndHasOneZone() {
-    assertThat(topology.getLocation(3, FailureDomain.HOST)).isEqualTo("host2");
-    assertThat(topology.getLocation(3, FailureDomain.RACK)).isEqualTo("rack");
-    assertThat(topology.getLocation(3, FailureDomain.ZONE))
-        .isEqualTo(topology.getLocation(2, FailureDomain.ZONE));
+  void findsNodesOfOwnZoneOnlyIfCoordinatorHasZone() {
+    setZone(1, "a");
+    setZone(3, "b");
+
+    topology.updateOwnZone("");
+    assertThat(nodes.keySet()).noneMatch(topology::isInOwnZone);
+    topology.updateOwnZone("b");
+    assertThat(nodes.keySet()).filteredOn(topology::isInOwnZone).containsExactly(3L);
+  }
+
+  @Test
+  void distinguishesRacksOfDifferentZones() {
+    setZone(1, "a");
+    setZone(2, "a");
+    setZone(3, "b");
+
+    assertThat(listSharedDomains(1, 2)).containsExactly(FailureDomain.HOST, FailureDomain.ZONE);
+    assertThat(listSharedDomains(1, 3)).isEmpty();
+  }
+
+  private void setZone(long nodeId, String zone) {
+    nodes = nodes.plus(nodeId, nodes.get(nodeId).toBuilder().setZone(zone).build());
   }
 
   @Test
   void sharesDomainsOnlyByWholeNames() {
-    assertThat(listSharedDomains(1, 2)).containsExactly(FailureDomain.HOST, FailureDomain.ZONE);
-    assertThat(listSharedDomains(1, 3)).containsExactly(FailureDomain.RACK, FailureDomain.ZONE);
+    assertThat(listSharedDomains(1, 2)).containsExactly(FailureDomain.HOST);
+    assertThat(listSharedDomains(1, 3)).containsExactly(FailureDomain.RACK);
     assertThat(FailureDomain.RACK.isShared(nodes.get(2L), createNode(4, "host4:9060", "")))
         .isFalse();
   }
@@ -71,36 +88,32 @@ class ClusterTopologyTest {
     assertThat(topology.isAlive(1)).isTrue();
     topology.penalizeNode(1, Duration.ofSeconds(5));
 
-    prober.updateStatus(createStatus(Set.of(1L)));
+    prober.updateStatus(createStatus(Set.of(1L)), /* ownZone= */ "");
     assertThat(topology.getHealth(1)).isEqualTo(NodeHealth.DEAD);
 
-    prober.updateStatus(createStatus(Set.of()));
+    prober.updateStatus(createStatus(Set.of()), /* ownZone= */ "");
     assertThat(topology.getHealth(1)).isEqualTo(NodeHealth.PENALIZED);
   }
 
   @Test
   void reportsDeadNodeThatAnswersHere() {
-    prober.updateStatus(createStatus(Set.of(1L)));
+    prober.updateStatus(createStatus(Set.of(1L)), /* ownZone= */ "");
     answerProbes(Duration.ofMillis(1));
     assertThat(createHeartbeat().getReachesDeadNodes()).isTrue();
 
-    prober.updateStatus(createStatus(Set.of()));
+    prober.updateStatus(createStatus(Set.of()), /* ownZone= */ "");
     assertThat(createHeartbeat().getReachesDeadNodes()).isFalse();
   }
 
   @Test
-  void averagesLatencyOfAnsweredProbesAndRemovesDroppedNode() {
-    disconnectedNodeIds.add(2L);
+  void removesPenaltyOfDroppedNode() {
+    topology.penalizeNode(3, Duration.ofHours(1));
     prober.start();
 
-    runRound(Duration.ofMillis(20));
-    assertThat(topology.getLatencyNanos(1)).isEqualTo(Duration.ofMillis(20).toNanos());
-    assertThat(topology.getLatencyNanos(2)).isZero();
-
     nodes = nodes.minus(3L);
-    runRound(Duration.ofMillis(60));
-    assertThat(topology.getLatencyNanos(1)).isEqualTo(Duration.ofMillis(30).toNanos());
-    assertThat(topology.getLatencyNanos(3)).isZero();
+    runRound(Duration.ofMillis(1));
+
+    assertThat(topology.getHealth(3)).isEqualTo(NodeHealth.HEALTHY);
   }
 
   @Test
@@ -113,6 +126,7 @@ class ClusterTopologyTest {
 
     runRound(Duration.ofMillis(1));
     assertThat(topology.getUnreachableAddresses()).containsExactly("host:9060", "host:9061");
+    assertThat(topology.getHealth(1)).isEqualTo(NodeHealth.PENALIZED);
     assertThat(createHeartbeat().getMissesLiveNodes()).isTrue();
     assertThat(createHeartbeat().getReachesMajorities()).isFalse();
     assertThat(topology.isIsolated()).isFalse();
@@ -127,7 +141,7 @@ class ClusterTopologyTest {
   }
 
   private void runRound(Duration latency) {
-    prober.updateStatus(createStatus(Set.of()));
+    prober.updateStatus(createStatus(Set.of()), /* ownZone= */ "");
     loop.runTimer();
     answerProbes(latency);
   }

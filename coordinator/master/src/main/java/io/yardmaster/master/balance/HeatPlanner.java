@@ -259,7 +259,7 @@ final class HeatPlanner {
     return Optional.ofNullable(best);
   }
 
-  /** Accepts a node that holds none of the tablets, and shares no more hosts and racks in them. */
+  /** Accepts a node that holds none of the tablets, and shares no more failure domains in them. */
   private Predicate<StorageNode> createDomainCheck(NodeShare share, List<Integer> group) {
     MetadataImage image = cluster.image();
     StorageNode source = image.getNode(share.nodeId());

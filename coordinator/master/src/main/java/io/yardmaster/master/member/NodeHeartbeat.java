@@ -27,6 +27,7 @@ final class NodeHeartbeat {
   private final MasterContext masterContext;
   private final long nodeId;
   private final Runnable recoveryListener;
+  private final Runnable livenessListener;
   private final AdoptedNodeCheck adoptionCheck;
   private final Duration interval;
   private final Duration timeout;
@@ -35,10 +36,15 @@ final class NodeHeartbeat {
   private int failureCount;
   private long lastAcceptedNanos;
 
-  NodeHeartbeat(MasterContext masterContext, long nodeId, Runnable recoveryListener) {
+  NodeHeartbeat(
+      MasterContext masterContext,
+      long nodeId,
+      Runnable recoveryListener,
+      Runnable livenessListener) {
     this.masterContext = masterContext;
     this.nodeId = nodeId;
     this.recoveryListener = recoveryListener;
+    this.livenessListener = livenessListener;
     interval = masterContext.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
     timeout = masterContext.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
     lastAcceptedNanos = masterContext.nanoTime();
@@ -163,6 +169,7 @@ final class NodeHeartbeat {
     masterContext.clearAlert(getAlertKey());
     if (wasDead) {
       logger.info("nodeId={} is alive again", nodeId);
+      livenessListener.run();
       recoveryListener.run();
     }
   }
@@ -189,7 +196,11 @@ final class NodeHeartbeat {
       logger.warn("nodeId={} is dead: {}", nodeId, error);
     }
     if (failureCount >= FAILURES_UNTIL_DEAD) {
+      boolean wasDead = !status.getError().isEmpty();
       status = status.toBuilder().setAlive(false).setError(error).build();
+      if (!wasDead) {
+        livenessListener.run();
+      }
     }
     masterContext.schedule(RETRY_DELAY, this::sendHeartbeat);
   }

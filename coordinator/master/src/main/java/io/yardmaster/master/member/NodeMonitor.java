@@ -33,11 +33,18 @@ public final class NodeMonitor {
   private final MasterContext masterContext;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
   private final Duration gracePeriod;
+  private final ZoneMonitor zones;
   private LongConsumer recoveryListener = _ -> {};
 
   public NodeMonitor(MasterContext masterContext) {
     this.masterContext = masterContext;
     gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+    // A node that was just added is not alive, but has not been found dead either.
+    zones =
+        new ZoneMonitor(
+            masterContext,
+            nodeId -> isAlive(nodeId) || getStatus(nodeId).getError().isEmpty(),
+            gracePeriod);
   }
 
   /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */
@@ -55,7 +62,7 @@ public final class NodeMonitor {
         Comparators.min(Comparators.max(period, MIN_HEARTBEAT_PERIOD), MAX_HEARTBEAT_PERIOD));
   }
 
-  /** Follows the image after nodes were added or dropped. */
+  /** Follows the image after nodes were added, changed or dropped. */
   public void updateNodes() {
     updateNodes(/* heartbeatPeriod= */ Duration.ZERO);
   }
@@ -71,7 +78,8 @@ public final class NodeMonitor {
     for (long nodeId : nodeIds) {
       if (!heartbeats.containsKey(nodeId)) {
         NodeHeartbeat heartbeat =
-            new NodeHeartbeat(masterContext, nodeId, () -> recoveryListener.accept(nodeId));
+            new NodeHeartbeat(
+                masterContext, nodeId, () -> recoveryListener.accept(nodeId), zones::updateZones);
         heartbeats.put(nodeId, heartbeat);
         masterContext.scheduleFirstHeartbeat(
             nodeId,
@@ -82,6 +90,7 @@ public final class NodeMonitor {
         addedCount++;
       }
     }
+    zones.updateZones();
   }
 
   public NodeStatus getStatus(long nodeId) {
@@ -111,10 +120,19 @@ public final class NodeMonitor {
         .anyMatch(nodeId -> isAlive(nodeId) && !isConfirmedAlive(nodeId));
   }
 
-  /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
+  public boolean isInLostZone(StorageNode node) {
+    return zones.isLost(node.getZone());
+  }
+
+  /**
+   * Returns whether a node's replicas must move: it is decommissioning, or dead for too long and
+   * not together with its zone.
+   */
   public boolean isDraining(long nodeId) {
     StorageNode node = masterContext.getImage().nodes().get(nodeId);
-    return node == null || node.getDecommissioning() || isExpired(nodeId);
+    return node == null
+        || node.getDecommissioning()
+        || (isExpired(nodeId) && !zones.retainsDeadNodes(node.getZone()));
   }
 
   /** Returns whether a node's rows count as lost: it is dropped, or dead for its grace period. */

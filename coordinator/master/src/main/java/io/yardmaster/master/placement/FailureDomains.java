@@ -5,14 +5,15 @@ import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Measures how much of a tablet one host or rack failure would take. */
+/** Measures how much of a tablet the failure of one host, zone or rack would take. */
 public final class FailureDomains {
-  /** Sharing a host is worse than any amount of sharing racks. */
+  // A shared host is worse than any number of shared zones, and a zone than any number of racks.
   private static final int SAME_HOST_PENALTY = 1_000;
+  private static final int SAME_ZONE_PENALTY = 30;
 
   private FailureDomains() {}
 
-  /** Returns 0 if {@code node} shares no host or rack with another of {@code nodes}. */
+  /** Returns 0 if {@code node} shares no host, zone or rack with another of {@code nodes}. */
   public static int getSharingPenalty(StorageNode node, List<StorageNode> nodes) {
     int penalty = 0;
     for (StorageNode other : nodes) {
@@ -22,6 +23,9 @@ public final class FailureDomains {
       if (FailureDomain.HOST.isShared(node, other)) {
         penalty += SAME_HOST_PENALTY;
       }
+      if (FailureDomain.ZONE.isShared(node, other)) {
+        penalty += SAME_ZONE_PENALTY;
+      }
       if (FailureDomain.RACK.isShared(node, other)) {
         penalty++;
       }
@@ -30,20 +34,16 @@ public final class FailureDomains {
   }
 
   /**
-   * Returns whether {@code subset} has as many hosts and racks as a tablet can use in {@code
-   * nodes}.
+   * Returns the number of hosts, of racks and of zones that one tablet can use in {@code nodes}.
    */
-  static boolean preservesDomains(
-      List<StorageNode> subset, List<StorageNode> nodes, int replicationFactor) {
-    return Stream.of(FailureDomain.HOST, FailureDomain.RACK)
-        .allMatch(
-            domain ->
-                countDomains(subset, domain, replicationFactor)
-                    == countDomains(nodes, domain, replicationFactor));
+  static List<Long> countUsableDomains(List<StorageNode> nodes, int replicationFactor) {
+    return Stream.of(FailureDomain.values())
+        .map(domain -> countDomains(nodes, domain, replicationFactor))
+        .toList();
   }
 
-  /** A node without a rack counts as a rack of its own. */
-  private static long countDomains(List<StorageNode> nodes, FailureDomain domain, int maxCount) {
+  /** A node without the tag counts as a domain of its own. */
+  static long countDomains(List<StorageNode> nodes, FailureDomain domain, int maxCount) {
     return nodes.stream()
         .<Object>map(node -> domain.getName(node).isEmpty() ? node : domain.getName(node))
         .distinct()

@@ -2,6 +2,7 @@ package io.yardmaster.master.placement;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import io.yardmaster.cluster.topology.FailureDomain;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.heat.HeatMap;
@@ -77,6 +78,7 @@ final class PartitionPlacer {
             .map(entry -> toPlacement(image.getPartition(entry.id()).layout()))
             .collect(Collectors.toCollection(ArrayList::new));
     int reuseCount = Math.ceilDiv(bucketCounts.length, period);
+    long zoneCount = FailureDomains.countDomains(candidates, FailureDomain.ZONE, replicationFactor);
     for (int bucketCount : bucketCounts) {
       // In a single full group, one node's compaction would limit the partition's versions. Halving
       // it adds few calls.
@@ -92,7 +94,8 @@ final class PartitionPlacer {
         placements.add(
             placeGroups(
                 rankingByLoad.get(), bucketCount, groupSize, replicationFactor, replicaLoad));
-      } else if (isReusable(earlier, bucketCount, groupSize, replicationFactor)) {
+      } else if (isReusable(earlier, bucketCount, groupSize, replicationFactor)
+          && usesAllZones(earlier, zoneCount)) {
         placements.add(earlier);
       } else {
         placements.add(
@@ -116,6 +119,18 @@ final class PartitionPlacer {
         && reusableNodeIds.containsAll(earlier.getNodeIdsList())
         && new LongOpenHashSet(earlier.getNodeIdsList()).size()
             < 2 * replicationFactor * Math.ceilDiv(bucketCount, groupSize);
+  }
+
+  /** A placement from before the nodes had zones, or from while a zone was lost, may use fewer. */
+  private boolean usesAllZones(Placement placement, long zoneCount) {
+    int replicationFactor = placement.getReplicationFactor();
+    return Lists.partition(placement.getNodeIdsList(), replicationFactor).stream()
+        .distinct()
+        .map(nodeIds -> Lists.transform(nodeIds, image::getNode))
+        .allMatch(
+            nodes ->
+                FailureDomains.countDomains(nodes, FailureDomain.ZONE, replicationFactor)
+                    >= zoneCount);
   }
 
   /** Charges {@code replicaCost} to {@code ranking} for each replica. */

@@ -28,7 +28,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any. */
+/**
+ * Spreads replicas evenly over live nodes, on distinct hosts, zones and racks as far as there are
+ * any.
+ */
 public final class ReplicaPlacer {
   /** Longer than a placement takes to reach the image. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
@@ -90,11 +93,15 @@ public final class ReplicaPlacer {
             .filter(node -> hasRoomForMove(node.getId(), fillPercent))
             .toList();
     if (candidates.size() < replicationFactor
-        || !FailureDomains.preservesDomains(candidates, listCandidates(false), replicationFactor)) {
+        || !FailureDomains.countUsableDomains(candidates, replicationFactor)
+            .equals(FailureDomains.countUsableDomains(listCandidates(false), replicationFactor))) {
       candidates = listCandidates(false);
     }
     if (candidates.size() < replicationFactor) {
       candidates = listCandidates(true);
+    }
+    if (candidates.size() < replicationFactor) {
+      candidates = streamLiveNodes().toList();
     }
     if (replicationFactor < 1 || candidates.size() < replicationFactor) {
       throw new YardmasterException(
@@ -298,15 +305,20 @@ public final class ReplicaPlacer {
     return headroom.getUsagePercent(nodeId);
   }
 
-  /** Lists the nodes that may get replicas. */
+  /**
+   * Lists the nodes that may get replicas. The few live nodes of a lost zone are left out, because
+   * they would get a replica of every new tablet.
+   */
   public List<StorageNode> listCandidates(boolean includeAboveWatermark) {
-    return masterContext.getImage().nodes().values().stream()
-        .filter(
-            node ->
-                nodes.isConfirmedAlive(node.getId())
-                    && !node.getDecommissioning()
-                    && (includeAboveWatermark || !isAboveWatermark(node.getId())))
+    return streamLiveNodes()
+        .filter(node -> !nodes.isInLostZone(node))
+        .filter(node -> includeAboveWatermark || !isAboveWatermark(node.getId()))
         .toList();
+  }
+
+  private Stream<StorageNode> streamLiveNodes() {
+    return masterContext.getImage().nodes().values().stream()
+        .filter(node -> nodes.isConfirmedAlive(node.getId()) && !node.getDecommissioning());
   }
 
   private Long2IntOpenHashMap getReplicaCounts() {

@@ -143,6 +143,7 @@ final class MembershipRules {
           .filter(
               replica ->
                   nodes.isDraining(replica.nodeId())
+                      || nodes.isExpired(replica.nodeId())
                       || (nodes.hasExceededFailureTimeout(replica)
                           && (!needsReplica || chooseNode().isPresent())))
           .findFirst()

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Plans one round of moves for the stored data. Each move lowers one cost that sums, in descending
- * order of weight, shared hosts and racks, full disks and uneven storage. So no move undoes
+ * order of weight, shared hosts, zones and racks, full disks and uneven storage. So no move undoes
  * another, and the rounds end. A move that evens out only rows is optional, and must fit the {@link
  * CopyBudget}. No move for even storage takes a node past the target of {@link NodeLoads}, so heat
  * does not move it back. Safe off the event loop.

@@ -30,7 +30,10 @@ import java.util.stream.IntStream;
  * rows once, and not once for each replica. Only the reads of tiny tablets are spread at random. A
  * node without a free permit gets a tablet only if the other replicas have longer queues.
  *
- * <p>Both preferences yield to load: a replica is avoided while calls wait much longer on its node
+ * <p>A small tablet is read in the coordinator's own zone, unless that adds a call. So is a large
+ * one whose preferred replica is unusable.
+ *
+ * <p>All preferences yield to load: a replica is avoided while calls wait much longer on its node
  * than on another of the tablet's.
  */
 final class ReplicaSelector {
@@ -53,11 +56,13 @@ final class ReplicaSelector {
           .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
           .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
           .thenComparingInt(candidate -> -candidate.unassignedTabletCount)
+          .thenComparing(candidate -> !candidate.isInOwnZone)
           .thenComparingInt(candidate -> candidate.affinityIndex)
           .thenComparingInt(candidate -> candidate.tieBreaker);
 
   private static final class Candidate {
     final NodeHealth health;
+    final boolean isInOwnZone;
     final int queuePosition;
     final double waitNanos;
     final int tieBreaker;
@@ -71,8 +76,14 @@ final class ReplicaSelector {
     /** Compared with the other replicas of the tablet that is being assigned. */
     boolean isOverloaded;
 
-    Candidate(NodeHealth health, int queuePosition, double waitNanos, int tieBreaker) {
+    Candidate(
+        NodeHealth health,
+        boolean isInOwnZone,
+        int queuePosition,
+        double waitNanos,
+        int tieBreaker) {
       this.health = health;
+      this.isInOwnZone = isInOwnZone;
       this.queuePosition = queuePosition;
       this.waitNanos = waitNanos;
       this.tieBreaker = tieBreaker;
@@ -241,6 +252,7 @@ final class ReplicaSelector {
                 (long nodeId) ->
                     new Candidate(
                         topology.getHealth(nodeId),
+                        topology.isInOwnZone(nodeId),
                         context.getQueuePosition(nodeId),
                         topology.getScanMeter().estimateWaitNanos(nodeId),
                         random.nextInt()))

@@ -41,11 +41,13 @@ record Overview(
       String address,
       String httpAddress,
       String role,
+      String zone,
       @Nullable Activity activity,
       TrafficCounters.@Nullable Totals traffic) {}
 
   record NodeRow(
       String address,
+      String zone,
       boolean alive,
       String error,
       int replicaCount,
@@ -90,6 +92,7 @@ record Overview(
                                 member.getHttpAddress(), member.getRpcAddress())
                             .toString(),
                         getRole(cluster, image, member),
+                        member.getZone(),
                         activitiesByAddress.get(member.getRpcAddress()),
                         trafficByAddress.get(member.getRpcAddress())))
             .toList(),
@@ -124,6 +127,7 @@ record Overview(
               rows.add(
                   new NodeRow(
                       node.getAddress(),
+                      node.getZone(),
                       health.getAlive(),
                       health.getError(),
                       health.getReplicaCount(),

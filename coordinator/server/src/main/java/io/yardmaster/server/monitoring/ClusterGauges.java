@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.cluster.topology.ZoneStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -22,6 +23,13 @@ record ClusterGauges(ClusterContext cluster) {
     addGauge("nodes", "Registered storage nodes", () -> getImage().nodes().size());
     addStatusGauge(
         "nodes.alive", "Storage nodes that answer heartbeats", () -> streamLiveNodes().count());
+    addStatusGauge(
+        "zones.lost",
+        "Zones in which most storage nodes are dead",
+        () ->
+            ZoneStatus.listZones(getImage().nodes().values(), cluster.topology()::isAlive).stream()
+                .filter(ZoneStatus::isLost)
+                .count());
     addStatusGauge(
         "highest.rowsets",
         "Highest rowset_count of any replica",

@@ -140,9 +140,13 @@ function describeRole(member) {
   return member.role === "master" && !hasMaster() ? "former master" : member.role;
 }
 
+function appendZone(name, zone) {
+  return zone ? `${name} in zone ${zone}` : name;
+}
+
 function renderCoordinators(previous) {
   renderRows("#coordinators", overview.coordinators.map((member) => [
-    member.name || member.address,
+    appendZone(member.name || member.address, member.zone),
     describeRole(member),
     ...["loads", "queries"].map((kind) =>
       (member.activity && previous !== overview ? formatNumber(measureTraffic(kind, [member], previous).rate) : "–")),
@@ -183,9 +187,10 @@ function renderStatements() {
 }
 
 function describeNode(node) {
+  const name = appendZone(node.address, node.zone);
   const causeWithoutClassNames = node.error.replaceAll(/([\w$]+\.)+[\w$]*(Exception|Error):? ?|\w+\(\.\.\) failed[^:]*: /g, "");
-  if (!node.alive) return `${node.address} is dead: ${causeWithoutClassNames || "it does not answer"}`;
-  return `${node.address}: ${formatNumber(node.replicaCount)} replicas, ` +
+  if (!node.alive) return `${name} is dead: ${causeWithoutClassNames || "it does not answer"}`;
+  return `${name}: ${formatNumber(node.replicaCount)} replicas, ` +
     `highest rowset count ${node.highestRowsetCount}, disk ${NODE_METRICS.disk(node)}% full`;
 }
 

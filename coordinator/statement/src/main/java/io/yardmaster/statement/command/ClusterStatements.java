@@ -13,14 +13,18 @@ import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;
 import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.DecommissionZoneContext;
 import io.yardmaster.sql.grammar.SqlParser.DiscardLostRowsContext;
 import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.FinalizeCutOverContext;
+import io.yardmaster.sql.grammar.SqlParser.ModifyNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
 import io.yardmaster.sql.grammar.SqlParser.SetFeatureLevelContext;
 import io.yardmaster.sql.grammar.SqlParser.StringListContext;
@@ -30,12 +34,16 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
 /** ALTER SYSTEM, CANCEL DECOMMISSION, ADMIN REPAIR and ADMIN DISCARD. */
 public final class ClusterStatements {
   private static final String RACK_PROPERTY = "tag.rack";
+  private static final String ZONE_PROPERTY = "tag.zone";
+  private static final Pattern ZONE_NAME = Pattern.compile("[\\w.-]{0,64}");
 
   private final StatementContext context;
 
@@ -53,6 +61,7 @@ public final class ClusterStatements {
             : Privilege.NODE_PRIV);
     switch (statement) {
       case AddNodesContext add -> addNodes(add);
+      case ModifyNodesContext modify -> modifyNodes(modify);
       case DropNodesContext drop ->
           context.executeCommand(
               Command.newBuilder()
@@ -60,12 +69,10 @@ public final class ClusterStatements {
                       Command.DropNodes.newBuilder()
                           .addAllAddresses(resolveNodes(drop.stringList()))));
       case DecommissionNodesContext decommission ->
-          context.executeCommand(
-              Command.newBuilder()
-                  .setDecommissionNodes(
-                      Command.DecommissionNodes.newBuilder()
-                          .addAllAddresses(resolveNodes(decommission.stringList()))
-                          .setCancel(decommission.cancel != null)));
+          decommissionNodes(resolveNodes(decommission.stringList()), decommission.cancel != null);
+      case DecommissionZoneContext decommission ->
+          decommissionNodes(
+              resolveZone(decodeString(decommission.stop)), decommission.cancel != null);
       case FinalizeCutOverContext _ ->
           context.executeCommand(
               Command.newBuilder()
@@ -124,15 +131,73 @@ public final class ClusterStatements {
   private void addNodes(AddNodesContext statement) {
     Map<String, String> properties = Clauses.decodeProperties(statement.propertiesClause());
     String rack = requireNonNullElse(properties.remove(RACK_PROPERTY), "");
-    properties.remove("tag.location", "default");
-    Clauses.refuseProperties(properties);
+    String zone = removeZone(properties).orElse("");
+    refuseOtherTags(properties);
     List<String> addresses =
         statement.stringList().STRING_LITERAL().stream()
             .map(literal -> decodeAddress(literal.getSymbol()))
             .toList();
     context.executeCommand(
         Command.newBuilder()
-            .setAddNodes(Command.AddNodes.newBuilder().addAllAddresses(addresses).setRack(rack)));
+            .setAddNodes(
+                Command.AddNodes.newBuilder()
+                    .addAllAddresses(addresses)
+                    .setRack(rack)
+                    .setZone(zone)));
+  }
+
+  private void modifyNodes(ModifyNodesContext statement) {
+    Map<String, String> properties = Clauses.decodePropertyList(statement.propertyList());
+    Command.ModifyNodes.Builder command =
+        Command.ModifyNodes.newBuilder().addAllAddresses(resolveNodes(statement.stringList()));
+    Optional.ofNullable(properties.remove(RACK_PROPERTY)).ifPresent(command::setRack);
+    removeZone(properties).ifPresent(command::setZone);
+    refuseOtherTags(properties);
+    context.getImage().requireFeature(Feature.ZONES, "ALTER SYSTEM MODIFY BACKEND");
+    context.executeCommand(Command.newBuilder().setModifyNodes(command));
+  }
+
+  /** A master of an earlier release would ignore the zone, so the level is checked here too. */
+  private Optional<String> removeZone(Map<String, String> properties) {
+    String zone = properties.remove(ZONE_PROPERTY);
+    if (zone == null) {
+      return Optional.empty();
+    }
+    context.getImage().requireFeature(Feature.ZONES, ZONE_PROPERTY);
+    if (!ZONE_NAME.matcher(zone).matches()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid %s='%s': expected up to 64 letters, digits, '_', '.' or '-'"
+              .formatted(ZONE_PROPERTY, zone));
+    }
+    return Optional.of(zone);
+  }
+
+  private static void refuseOtherTags(Map<String, String> properties) {
+    properties.remove("tag.location", "default");
+    Clauses.refuseProperties(properties);
+  }
+
+  private void decommissionNodes(List<String> addresses, boolean cancels) {
+    context.executeCommand(
+        Command.newBuilder()
+            .setDecommissionNodes(
+                Command.DecommissionNodes.newBuilder()
+                    .addAllAddresses(addresses)
+                    .setCancel(cancels)));
+  }
+
+  private List<String> resolveZone(String zone) {
+    List<String> addresses =
+        context.getImage().nodes().values().stream()
+            .filter(node -> !zone.isEmpty() && node.getZone().equals(zone))
+            .map(StorageNode::getAddress)
+            .toList();
+    if (addresses.isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.OBJECT_NOT_FOUND, "No backend has %s='%s'".formatted(ZONE_PROPERTY, zone));
+    }
+    return addresses;
   }
 
   /** A node is named by its address or by its id. */

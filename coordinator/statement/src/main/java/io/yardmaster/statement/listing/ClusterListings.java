@@ -120,6 +120,7 @@ public final class ClusterListings {
         .addText("Rack", row -> row.node().getRack())
         .addText("ErrMsg", row -> row.status().getError())
         .addText("Load", row -> formatRate(loads.getOrDefault(row.node().getId(), 0f)))
+        .addText("Zone", row -> row.node().getZone())
         .build(
             () ->
                 context.getImage().nodes().values().stream()
@@ -157,6 +158,7 @@ public final class ClusterListings {
         .addText(
             "MetadataDigest",
             status -> status.hasDigest() ? MetadataDigester.formatDigest(status.getDigest()) : null)
+        .addText("Zone", CoordinatorStatus::getZone)
         .build(
             () ->
                 Stream.concat(members.voters().stream(), members.observers().stream())
