@@ -15,6 +15,7 @@ record ClusterRequirements(
     MemberDefaults coordinators,
     MemberDefaults nodes,
     int nodeCount,
+    int zoneCount,
     boolean hasFaultyNetwork,
     int extraPortCount) {
   record MemberDefaults(Map<String, String> settings, List<String> jvmOptions) {

@@ -106,6 +106,7 @@ final class DeploymentOptions {
             new MemberDefaults(workload.getCoordinatorSettings(), List.of()),
             new MemberDefaults(scenario.getNodeSettings(), List.of()),
             workload.getNodeCount(),
+            /* zoneCount= */ 0,
             scenario == Scenario.RANDOM_FAULTS,
             0));
   }
@@ -164,7 +165,7 @@ final class DeploymentOptions {
             requestedSpec.observerCount(),
             retention.map(PreloadRetention::createPreloadGroup).orElse(nodes),
             ports,
-            requestedSpec.zoneCount());
+            Math.max(requirements.zoneCount(), requestedSpec.zoneCount()));
     Optional<CpuAffinity> affinity =
         coordinatorCoreCount.map(
             coreCount ->

@@ -1,6 +1,7 @@
 package io.yardmaster.benchmark;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.production.check.DatasetHistory;
@@ -13,6 +14,7 @@ import io.yardmaster.benchmark.production.traffic.BodyEncoders;
 import io.yardmaster.benchmark.production.traffic.FinalAudit;
 import io.yardmaster.benchmark.production.traffic.LoadStream;
 import io.yardmaster.benchmark.production.traffic.LoadTraffic;
+import io.yardmaster.benchmark.production.traffic.PartitionTruncator;
 import io.yardmaster.benchmark.production.traffic.QueryStream;
 import io.yardmaster.benchmark.production.traffic.QueryTraffic;
 import io.yardmaster.benchmark.production.traffic.Schedule;
@@ -20,6 +22,7 @@ import io.yardmaster.benchmark.production.traffic.TableCreator;
 import io.yardmaster.benchmark.production.traffic.Workload;
 import io.yardmaster.benchmark.report.CacheCounters;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
+import io.yardmaster.benchmark.report.Intervals;
 import io.yardmaster.benchmark.report.LoadVolume;
 import io.yardmaster.benchmark.report.NodeMonitor;
 import io.yardmaster.benchmark.report.Percentiles;
@@ -166,8 +169,18 @@ final class ProductionBenchmark implements AutoCloseable {
           startGenerator(
               () -> queries.generateQueries(stream, schedule, domains.getClock(), random)));
     }
+    PartitionTruncator truncator =
+        new PartitionTruncator(deployment.coordinators(), options.database, schedule);
+    options.truncateSeconds.ifPresent(
+        seconds ->
+            generators.add(
+                truncator.startTruncations(histories.values(), Duration.ofSeconds(seconds))));
+    Optional<FaultRun> faultRun =
+        options.fault.map(
+            fault -> new FaultRun(fault, deployment, getFaultPeriod(schedule.startNanos())));
     Progress.print("Warming up for %d s".formatted(options.warmUpSeconds));
     waitUntil(schedule.startNanos());
+    report.putSection("start_time", Instant.now().toString());
     Progress.print("Measuring for %d s".formatted(options.seconds));
     TrafficResult result = measureWindow(schedule, generators);
 
@@ -182,7 +195,12 @@ final class ProductionBenchmark implements AutoCloseable {
               .formatted(lagMillis, options.maxLagMillis));
     }
     printSummary(result, schedule);
+    report.putSection("truncations", truncator.getTruncationCount());
+    faultRun.ifPresent(run -> report.putSection("fault", run.summarizeFault(result)));
     checkAnswers(seeds, failures);
+    faultRun
+        .flatMap(FaultRun::verifyReplicas)
+        .ifPresent(violation -> failures.add(violation.toString()));
     report.putSection("failures", failures);
     report.printJson(outputFile);
     return failures;
@@ -223,7 +241,16 @@ final class ProductionBenchmark implements AutoCloseable {
         warmUpStartNanos,
         startNanos,
         startNanos + TimeUnit.SECONDS.toNanos(options.seconds),
-        presets.getPeakFactor());
+        presets.getPeakFactor(),
+        options.fault.equals(Optional.of(ProductionFault.SENDER_OUTAGE))
+            ? getFaultPeriod(startNanos)
+            : Range.closedOpen(0L, 0L));
+  }
+
+  private Range<Long> getFaultPeriod(long windowStartNanos) {
+    long startNanos = windowStartNanos + TimeUnit.SECONDS.toNanos(options.getFaultStartSeconds());
+    return Range.closedOpen(
+        startNanos, startNanos + TimeUnit.SECONDS.toNanos(options.getFaultSeconds()));
   }
 
   private static CompletableFuture<Void> startGenerator(Runnable generator) {
@@ -244,12 +271,15 @@ final class ProductionBenchmark implements AutoCloseable {
                     local.listProcesses(MemberKind.COORDINATOR),
                     local.listProcesses(MemberKind.STORAGE_NODE)))
             : Optional.empty();
-    try (NodeMonitor nodeMonitor = new NodeMonitor(nodes);
+    // The last driver has the least traffic.
+    boolean monitorsNodes = options.driverIndex == options.driverCount - 1;
+    try (NodeMonitor nodeMonitor = new NodeMonitor(monitorsNodes ? nodes : List.of());
         CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(deployment.coordinators())) {
       while (DriverClock.readNanos() < schedule.endNanos()) {
         waitUntil(Math.min(schedule.endNanos(), DriverClock.readNanos() + PROGRESS_INTERVAL_NANOS));
         Progress.printCounts(loads.getLog(), queries.getLog(), nodeMonitor);
       }
+      report.putSection("load_lag_ms", Percentiles.ofMicros(loads.getLagMicros()));
       Optional<TimeMeter.Usage> timeUsage =
           timeMeter.map(
               meter -> meter.measureUsage(loads.getLog().getRowCount() / schedule.getSeconds()));
@@ -289,6 +319,10 @@ final class ProductionBenchmark implements AutoCloseable {
       report.putFileSection(
           "timeline", Timeline.of(result, nodeSamples, coordinatorMonitor.getSamples()).seconds());
       report.putLatencyCounts(result);
+      Intervals intervals = new Intervals(result);
+      report.putSection("intervals", intervals.listIntervals());
+      report.putFileSection("interval_latency_counts", intervals.listLatencyCounts());
+      Progress.printIntervals(intervals.listIntervals());
       return result;
     }
   }

@@ -40,6 +40,11 @@ final class ProductionCommand implements Callable<Integer> {
     WorkloadOptions.require(
         target.isRemote() ? options.nodeDelayMillis == 0 : options.driverCount == 1,
         "--node-delay-ms needs a new cluster, and --drivers needs given addresses");
+    WorkloadOptions.require(
+        options.fault.filter(ProductionFault::needsOwnCluster).isEmpty()
+            || (!target.isRemote() && target.coordinatorCoreCount.isEmpty()),
+        "--fault=%s cannot be used with given addresses or --coordinator-cores"
+            .formatted(options.fault.orElse(null)));
     MachineSize machine =
         MachineSize.measureMachine(
             target.directory.orElse(Path.of(System.getProperty("java.io.tmpdir"))));

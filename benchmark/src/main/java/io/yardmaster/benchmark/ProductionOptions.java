@@ -89,6 +89,32 @@ final class ProductionOptions {
           "The run fails if the p99 of the driver's own delay exceeds this (default: ${DEFAULT-VALUE}).")
   int maxLagMillis = 100;
 
+  @Option(
+      names = "--fault",
+      paramLabel = "NAME",
+      description = "${COMPLETION-CANDIDATES}. Only the last works against given addresses.")
+  Optional<ProductionFault> fault = Optional.empty();
+
+  @Option(
+      names = "--fault-start-seconds",
+      paramLabel = "N",
+      description =
+          "From the start of the window (default: a quarter of it, when the peak starts).")
+  Optional<Integer> faultStartSeconds = Optional.empty();
+
+  @Option(
+      names = "--fault-seconds",
+      paramLabel = "N",
+      description = "Its duration (default: 0 to 40, by fault).")
+  Optional<Integer> faultSeconds = Optional.empty();
+
+  @Option(
+      names = "--truncate-seconds",
+      paramLabel = "N",
+      description =
+          "mixed: truncates each written partition at this interval, so that the disks do not fill (default: never).")
+  Optional<Integer> truncateSeconds = Optional.empty();
+
   @Option(names = "--nodes", paramLabel = "N", description = "Storage nodes of a new cluster.")
   Optional<Integer> nodeCount = Optional.empty();
 
@@ -250,7 +276,27 @@ final class ProductionOptions {
           "When all drivers start their warm-up, such as 2027-01-31T12:00:00Z (default: after the preload).")
   Optional<Instant> startTime = Optional.empty();
 
+  int getFaultStartSeconds() {
+    return faultStartSeconds.orElse(seconds / 4);
+  }
+
+  int getFaultSeconds() {
+    return faultSeconds.or(() -> fault.map(kind -> kind.defaultSeconds)).orElse(0);
+  }
+
   void validate() {
+    WorkloadOptions.require(
+        fault.isPresent() || (faultStartSeconds.isEmpty() && faultSeconds.isEmpty()),
+        "--fault-start-seconds and --fault-seconds need --fault");
+    WorkloadOptions.require(
+        getFaultStartSeconds() >= 0
+            && getFaultSeconds() >= 0
+            && getFaultStartSeconds() + getFaultSeconds() <= seconds,
+        "A fault from --fault-start-seconds=%d for --fault-seconds=%d must lie within --seconds=%d"
+            .formatted(getFaultStartSeconds(), getFaultSeconds(), seconds));
+    WorkloadOptions.require(
+        truncateSeconds.isEmpty() || scenario == Preset.MIXED,
+        "--truncate-seconds needs --scenario=mixed");
     WorkloadOptions.require(
         seconds > 0 && warmUpSeconds >= 0 && drainSeconds >= 0 && retrySeconds > 0,
         "Invalid --seconds=%d, --retry-seconds=%d, --warm-up-seconds=%d or --drain-seconds=%d: the first two must be positive, and none negative"
@@ -287,7 +333,9 @@ final class ProductionOptions {
             "--tables",
             tableCount,
             "--nodes",
-            nodeCount);
+            nodeCount,
+            "--truncate-seconds",
+            truncateSeconds);
     positiveOptions.forEach(
         (name, value) ->
             value.ifPresent(

@@ -70,9 +70,13 @@ final class ProductionPresets {
   }
 
   ClusterRequirements createRequirements(MachineSize machine) {
+    int zoneCount = options.fault.map(ProductionFault::getZoneCount).orElse(0);
     int count =
         options.nodeCount.orElse(
-            Math.clamp(Math.round(scenario.nodeCount * scale), 3, scenario.nodeCount));
+            Math.clamp(
+                Math.round(scenario.nodeCount * scale),
+                Math.max(3, 2 * zoneCount),
+                scenario.nodeCount));
     Map<String, String> nodeSettings = new TreeMap<>(Map.of("stale_rowset_retention", "20s"));
     // These few nodes merge as many rowsets as 300 would. That would hide the limit of one
     // partition.
@@ -80,9 +84,12 @@ final class ProductionPresets {
       nodeSettings.put("node_compaction_rate", "1600");
     }
     return new ClusterRequirements(
-        new MemberDefaults(Map.of(), listCoordinatorOptions(machine)),
+        new MemberDefaults(
+            options.fault.map(ProductionFault::getCoordinatorSettings).orElse(Map.of()),
+            listCoordinatorOptions(machine)),
         new MemberDefaults(nodeSettings, listNodeOptions(machine, count)),
         count,
+        zoneCount,
         false,
         options.nodeDelayMillis > 0 ? count : 0);
   }

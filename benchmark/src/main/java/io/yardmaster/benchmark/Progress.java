@@ -2,6 +2,7 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.RequestLog;
+import io.yardmaster.benchmark.report.Intervals;
 import io.yardmaster.benchmark.report.NodeMonitor;
 import io.yardmaster.testing.history.CheckResult;
 import java.util.List;
@@ -32,6 +33,21 @@ final class Progress {
                 queries.getFinishedCount(),
                 queries.getRefusalCount(),
                 monitor.getSamples().getLast().highestRowsetCount()));
+  }
+
+  static void printIntervals(List<Intervals.Interval> intervals) {
+    print("second  load p99  query p99  panel p99  longest stall (ms)  failed");
+    for (Intervals.Interval interval : intervals) {
+      print(
+          "%6d %9.0f %10.0f %10.0f %19.0f %7d"
+              .formatted(
+                  interval.second(),
+                  interval.loadP99Ms(),
+                  interval.queryP99Ms(),
+                  interval.panelP99Ms(),
+                  interval.longestStallMs(),
+                  interval.failed()));
+    }
   }
 
   static void printErrors(List<RequestLog> logs) {

@@ -52,7 +52,10 @@ class MachineScriptsTest {
             .requireSuccess();
 
         assertThat(runScript("merge-runs", directory + "/output/driver.jsonl").requireSuccess())
-            .contains("\"nodes\": 3", "\"violations\": 0");
+            .contains(
+                "\"nodes\": 3",
+                "\"violations\": 0",
+                "\"intervals\": [{\"second\": 0, \"load_p99_ms\": ");
         assertThat(
                 runScript(
                         "machines/summarize-samples",

@@ -38,6 +38,8 @@ class ProductionCommandTest {
                 "--bi-queries-per-second=15",
                 "--selective-queries-per-second=5",
                 "--node-delay-ms=10",
+                "--fault=sender-outage",
+                "--fault-seconds=2",
                 "--warm-up-seconds=0",
                 "--seconds=6",
                 "--drain-seconds=120",
@@ -48,6 +50,9 @@ class ProductionCommandTest {
     JsonNode report = new ObjectMapper().readTree(outputFile.toFile());
     assertThat(report.at("/loads/failed").asInt(-1)).isZero();
     assertThat(report.at("/queries/failed").asInt(-1)).isZero();
+    assertThat(report.path("intervals")).hasSize(2);
+    assertThat(report.at("/intervals/0/load_p99_ms").asDouble()).isGreaterThan(1000);
+    assertThat(report.at("/fault/kind").asText()).isEqualTo("sender-outage");
     assertThat(report.at("/load_categories/two_phase/count").asInt()).isPositive();
     assertThat(report.at("/load_categories/small/phase_ms/write/p50").asDouble())
         .isGreaterThanOrEqualTo(10);

@@ -25,6 +25,10 @@ final class LatencyWindows {
                     Collectors.toList()));
   }
 
+  List<Timing> getTimings(long windowIndex) {
+    return windows.getOrDefault(windowIndex, List.of());
+  }
+
   /** Returns the highest p99 of any consecutive windows that together last {@code span}. */
   double findWorstP99Millis(Duration span) {
     long windowCount = span.dividedBy(WINDOW);

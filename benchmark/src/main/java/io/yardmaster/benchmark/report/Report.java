@@ -110,15 +110,14 @@ public final class Report {
   public void putLatencyCounts(TrafficResult traffic) {
     putFileSection(
         "latency_counts",
-        Maps.transformValues(
-            traffic.listLogs(),
-            log ->
-                log.getTimings().stream()
-                    .collect(
-                        Collectors.groupingBy(
-                            timing -> Math.ceil(timing.latencyMillis()),
-                            TreeMap::new,
-                            Collectors.counting()))));
+        Maps.transformValues(traffic.listLogs(), log -> countLatencies(log.getTimings())));
+  }
+
+  static Map<Double, Long> countLatencies(List<Timing> timings) {
+    return timings.stream()
+        .collect(
+            Collectors.groupingBy(
+                timing -> Math.ceil(timing.latencyMillis()), TreeMap::new, Collectors.counting()));
   }
 
   /** Prints the line, and appends it with its file sections to {@code outputFile}. */

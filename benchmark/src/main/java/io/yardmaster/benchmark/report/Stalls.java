@@ -1,18 +1,26 @@
 package io.yardmaster.benchmark.report;
 
 import io.yardmaster.benchmark.driver.RequestLog.Timing;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /** Finds intervals in which loads were waiting and none of them became visible. */
 final class Stalls {
+  record Stall(long startNanos, double millis) {}
+
   private Stalls() {}
 
   /** A stall that has not ended counts until {@code endNanos}. */
   static double findLongestStallMillis(List<Timing> loads, long endNanos) {
+    return listStalls(loads, endNanos).stream().mapToDouble(Stall::millis).reduce(0, Math::max);
+  }
+
+  /** Returns the stall that each load's visibility has ended. */
+  static List<Stall> listStalls(List<Timing> loads, long endNanos) {
     List<Timing> byCompletion =
         loads.stream().sorted(Comparator.comparingLong(Timing::completedNanos)).toList();
-    long longestNanos = 0;
+    List<Stall> stalls = new ArrayList<>();
     long oldestWaitingNanos = Long.MAX_VALUE;
     for (int index = byCompletion.size() - 1; index >= 0; index--) {
       Timing load = byCompletion.get(index);
@@ -21,11 +29,11 @@ final class Stalls {
           index == 0
               ? oldestWaitingNanos
               : Math.max(oldestWaitingNanos, byCompletion.get(index - 1).completedNanos());
-      longestNanos =
-          Math.max(
-              longestNanos,
-              (load.succeeded() ? load.completedNanos() : endNanos) - stallStartNanos);
+      long stallEndNanos = load.succeeded() ? load.completedNanos() : endNanos;
+      if (stallEndNanos > stallStartNanos) {
+        stalls.add(new Stall(stallStartNanos, (stallEndNanos - stallStartNanos) / 1e6));
+      }
     }
-    return longestNanos / 1e6;
+    return stalls;
   }
 }

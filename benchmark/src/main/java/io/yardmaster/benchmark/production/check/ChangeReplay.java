@@ -2,6 +2,7 @@ package io.yardmaster.benchmark.production.check;
 
 import io.yardmaster.benchmark.production.data.Dataset;
 import io.yardmaster.benchmark.production.data.PlannedLoad;
+import io.yardmaster.benchmark.production.data.PlannedLoad.KeySet;
 import io.yardmaster.benchmark.production.data.Row;
 import io.yardmaster.benchmark.production.data.TableKind;
 import io.yardmaster.benchmark.production.query.QueryTemplate.Source;
@@ -56,6 +57,10 @@ final class ChangeReplay {
    * Passes removed rows with -1 and added ones with 1. Loads must come in the order of revisions.
    */
   void replayLoad(PlannedLoad load, ObjIntConsumer<Row> consumer) {
+    if (load.isTruncation()) {
+      replayTruncation(load, consumer);
+      return;
+    }
     if (source == Source.SCANS || load.table().kind() == TableKind.EVENTS) {
       load.forEachKey(
           (age, index) -> {
@@ -75,6 +80,32 @@ final class ChangeReplay {
             consumer.accept(row, 1);
           }
         });
+  }
+
+  /** The truncated keys are never written again, so their states can stay. */
+  private void replayTruncation(PlannedLoad truncation, ObjIntConsumer<Row> consumer) {
+    if (truncation.table().kind() != TableKind.EVENTS) {
+      truncation.forEachKey(
+          (age, index) -> {
+            if (computeCurrentRow(getStates(age), age, index)) {
+              consumer.accept(row, -1);
+            }
+          });
+      return;
+    }
+    KeySet truncated = truncation.keySets().getFirst();
+    for (PlannedLoad load : loads.subList(0, truncation.revision() - 1)) {
+      for (KeySet keys : load.keySets()) {
+        if (!load.isTruncation()
+            && keys.age() == truncated.age()
+            && keys.rangeStart() >= truncated.rangeStart()) {
+          for (int offset = 0; offset < keys.rangeLength(); offset++) {
+            dataset.computeRow(row, load, keys.age(), keys.rangeStart() + offset, load.revision());
+            consumer.accept(row, -1);
+          }
+        }
+      }
+    }
   }
 
   private KeyStates getStates(int age) {

@@ -3,11 +3,16 @@ package io.yardmaster.benchmark.production.data;
 import io.yardmaster.benchmark.production.data.PlannedLoad.KeySet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the keys of a dataset's loads. A key is locked until its load is visible, so concurrent
@@ -20,13 +25,23 @@ public final class KeyAllocator {
 
   private static final class Day {
     final BitSet lockedIndexes = new BitSet();
-    int keyCount;
+
+    // Queries read these two without the monitor, which planning a large load holds for long.
+    volatile int keyCount;
+
+    /** The keys below it are truncated, and are never written again. */
+    volatile int firstLiveIndex;
+
+    /** The planned loads with keys of this day that are not known to be visible. */
+    int openLoadCount;
+
+    boolean isClosed;
   }
 
   private final int firstWritableIndex;
-  private final Map<Integer, Day> daysByAge = new HashMap<>();
+  private final Map<Integer, Day> daysByAge = new ConcurrentHashMap<>();
   private final List<PlannedLoad> loads = new ArrayList<>();
-  private final List<PlannedLoad> visibleLockHolders = new ArrayList<>();
+  private final Queue<PlannedLoad> visibleLoads = new ConcurrentLinkedQueue<>();
 
   /** Keys below {@code firstWritableIndex} are never drawn for an update. */
   KeyAllocator(int firstWritableIndex) {
@@ -39,8 +54,41 @@ public final class KeyAllocator {
   }
 
   /** Returns the number of keys of a day, including those of loads that are not yet visible. */
-  public synchronized int countKeys(int age) {
+  public int countKeys(int age) {
     return getDay(age).keyCount;
+  }
+
+  /** Returns the lowest index of a day's keys that is not truncated. */
+  public int getFirstLiveIndex(int age) {
+    return getDay(age).firstLiveIndex;
+  }
+
+  /**
+   * Sends the later loads of a day to another one, until {@link #reopenDay}. Close one at a time.
+   */
+  public synchronized void closeDay(int age) {
+    getDay(age).isClosed = true;
+  }
+
+  public synchronized void reopenDay(int age) {
+    getDay(age).isClosed = false;
+  }
+
+  /**
+   * Plans the truncation of a closed day, unless one of its loads is still open: the order of the
+   * two would be unknown. {@code minSecond} is as in {@link #planLoad}.
+   */
+  public synchronized Optional<PlannedLoad> planTruncation(
+      FactTable table, int age, int minSecond) {
+    unlockKeys(minSecond);
+    Day day = getDay(age);
+    if (day.openLoadCount > 0) {
+      return Optional.empty();
+    }
+    KeySet keys =
+        new KeySet(age, NO_INDEXES, day.firstLiveIndex, day.keyCount - day.firstLiveIndex);
+    day.firstLiveIndex = day.keyCount;
+    return Optional.of(addLoad(table, false, 0, PlannedLoad.TRUNCATION, List.of(keys)));
   }
 
   /**
@@ -70,48 +118,66 @@ public final class KeyAllocator {
       int second,
       int minSecond,
       RandomGenerator random) {
-    // Holding the locks for the rest of a second makes the times of each key's writes distinct.
-    visibleLockHolders.removeIf(
-        load -> {
-          if (load.second() < minSecond) {
-            load.forEachKey((age, index) -> getDay(age).lockedIndexes.clear(index));
-          }
-          return load.second() < minSecond;
-        });
+    unlockKeys(minSecond);
     List<KeySet> keySets = new ArrayList<>();
     for (int position = 0; position < ages.size(); position++) {
       int dayRowCount = (rowCount + position) / ages.size();
-      keySets.add(drawKeys(table, ages.get(position), dayRowCount, existingShare, random));
+      int age = ages.get(position);
+      if (getDay(age).isClosed) {
+        age =
+            IntStream.iterate(0, other -> other + 1)
+                .filter(other -> !ages.contains(other))
+                .findFirst()
+                .orElseThrow();
+      }
+      getDay(age).openLoadCount++;
+      keySets.add(drawKeys(table, age, dayRowCount, existingShare, random));
     }
     return addLoad(table, isPartial, second, PlannedLoad.LIVE, keySets);
   }
 
   /** Lets later loads write the keys of {@code load}, which is visible. */
-  public synchronized void releaseKeys(PlannedLoad load) {
-    if (needsLocks(load.table()) && load.historyStep() == PlannedLoad.LIVE) {
-      visibleLockHolders.add(load);
+  public void releaseKeys(PlannedLoad load) {
+    if (load.historyStep() == PlannedLoad.LIVE) {
+      visibleLoads.add(load);
     }
+  }
+
+  /** Holding the locks for the rest of a second makes the times of each key's writes distinct. */
+  private void unlockKeys(int minSecond) {
+    visibleLoads.removeIf(
+        load -> {
+          if (load.second() >= minSecond) {
+            return false;
+          }
+          for (KeySet keys : load.keySets()) {
+            Day day = getDay(keys.age());
+            day.openLoadCount--;
+            Arrays.stream(keys.listedIndexes()).forEach(day.lockedIndexes::clear);
+            day.lockedIndexes.clear(keys.rangeStart(), keys.rangeStart() + keys.rangeLength());
+          }
+          return true;
+        });
   }
 
   private KeySet drawKeys(
       FactTable table, int age, int rowCount, double existingShare, RandomGenerator random) {
     Day day = getDay(age);
     IntArrayList indexes = new IntArrayList();
+    int firstIndex = Math.max(firstWritableIndex, day.firstLiveIndex);
     int existingCount =
-        day.keyCount > firstWritableIndex
-            ? (int) (rowCount * existingShare + random.nextDouble())
-            : 0;
+        day.keyCount > firstIndex ? (int) (rowCount * existingShare + random.nextDouble()) : 0;
     for (long draw = 0;
         indexes.size() < existingCount && draw < (long) MAX_DRAW_COUNT * existingCount;
         draw++) {
-      int index = random.nextInt(firstWritableIndex, day.keyCount);
+      int index = random.nextInt(firstIndex, day.keyCount);
       if (!day.lockedIndexes.get(index)) {
         day.lockedIndexes.set(index);
         indexes.add(index);
       }
     }
     int firstNewIndex = day.keyCount;
-    day.keyCount += existingShare < 1 ? rowCount - indexes.size() : 0;
+    day.keyCount = firstNewIndex + (existingShare < 1 ? rowCount - indexes.size() : 0);
     if (needsLocks(table)) {
       day.lockedIndexes.set(firstNewIndex, day.keyCount);
     }

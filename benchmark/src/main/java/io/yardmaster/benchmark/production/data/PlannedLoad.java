@@ -19,6 +19,9 @@ public record PlannedLoad(
     List<KeySet> keySets) {
   public static final int LIVE = -1;
 
+  /** The {@code historyStep} of a statement that removes the rows of its only key set's range. */
+  static final int TRUNCATION = -2;
+
   /**
    * The keys of one day: {@code listedIndexes}, and {@code rangeLength} from {@code rangeStart}.
    */
@@ -28,6 +31,10 @@ public record PlannedLoad(
   /** Receives a key as the age of its day and its index in that day. */
   public interface KeyConsumer {
     void acceptKey(int age, int index);
+  }
+
+  public boolean isTruncation() {
+    return historyStep == TRUNCATION;
   }
 
   public String getLabel() {

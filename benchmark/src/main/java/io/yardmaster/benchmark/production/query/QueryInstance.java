@@ -84,8 +84,9 @@ public record QueryInstance(
   }
 
   private static long drawShipmentId(Dataset dataset, int age, RandomGenerator random) {
-    int keyCount = Math.max(1, dataset.getKeys().countKeys(age));
-    return ShipmentIds.getShipmentId(age, (int) (random.nextDouble() * keyCount));
+    int firstIndex = dataset.getKeys().getFirstLiveIndex(age);
+    int keyCount = Math.max(1, dataset.getKeys().countKeys(age) - firstIndex);
+    return ShipmentIds.getShipmentId(age, firstIndex + (int) (random.nextDouble() * keyCount));
   }
 
   /** Returns the statement, with each {@code ${variable}} of the template replaced. */

@@ -303,12 +303,12 @@ public final class LoadTraffic implements AutoCloseable {
                 second,
                 currentSecond,
                 random);
-    long dueNanos = scheduledNanos - sendDuration.toNanos();
+    long dueNanos = schedule.getSendNanos(scheduledNanos - sendDuration.toNanos());
     CompletableFuture<Boolean> isDue = new CompletableFuture<>();
     var _ =
         timer.schedule(
             () -> isDue.complete(true), dueNanos - DriverClock.readNanos(), TimeUnit.NANOSECONDS);
-    return generateBody(spec, plan, sendDuration)
+    return generateBody(spec, plan, Duration.ofNanos(Math.max(0, scheduledNanos - dueNanos)))
         .thenCombine(
             isDue,
             (load, _) -> {

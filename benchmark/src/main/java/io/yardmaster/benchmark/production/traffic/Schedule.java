@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark.production.traffic;
 
+import com.google.common.collect.Range;
 import io.yardmaster.benchmark.driver.DriverClock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongToDoubleFunction;
@@ -8,12 +9,23 @@ import java.util.random.RandomGenerator;
 /**
  * The warm-up and the measured window, on the driver's clock. The rates rise during the warm-up.
  * Loads have a peak in the window's first half, for a sixth of it, and their mean factor is 1.
+ *
+ * @param senderOutage the loads that are due in it are all sent at its end
  */
-public record Schedule(long warmUpStartNanos, long startNanos, long endNanos, double peakFactor) {
+public record Schedule(
+    long warmUpStartNanos,
+    long startNanos,
+    long endNanos,
+    double peakFactor,
+    Range<Long> senderOutage) {
   private static final double INITIAL_FACTOR = 0.1;
 
   public boolean isMeasured(long nanos) {
     return nanos >= startNanos && nanos < endNanos;
+  }
+
+  long getSendNanos(long dueNanos) {
+    return senderOutage.contains(dueNanos) ? senderOutage.upperEndpoint() : dueNanos;
   }
 
   public double getSeconds() {

@@ -15,6 +15,9 @@ import java.util.random.RandomGenerator;
 
 /** Shipments and their scans, which both change, under BI queries and selective queries. */
 public final class TrackingWorkload implements Workload {
+  /** The load bytes that cost a driver about as much as one query. */
+  private static final double BYTES_PER_QUERY = 20_000;
+
   private static final int COLUMN_COUNT = 12;
   private static final int ROWS_PER_LOAD = 2000;
   private static final double BYTES_PER_ROW = 200;
@@ -63,7 +66,9 @@ public final class TrackingWorkload implements Workload {
 
   @Override
   public Map<Dataset, Double> getBytesPerSecondByDataset() {
-    return Map.of(dataset, settings.changedRowsPerSecond() * BYTES_PER_ROW);
+    double queryRate = settings.biQueriesPerSecond() + settings.selectiveQueriesPerSecond();
+    return Map.of(
+        dataset, settings.changedRowsPerSecond() * BYTES_PER_ROW + queryRate * BYTES_PER_QUERY);
   }
 
   @Override

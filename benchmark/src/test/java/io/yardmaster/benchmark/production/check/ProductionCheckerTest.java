@@ -127,6 +127,41 @@ class ProductionCheckerTest {
   }
 
   @Test
+  void verifiesAnswersAroundTruncations() throws SQLException, IOException {
+    for (int round = 0; round < 2; round++) {
+      PlannedLoad truncation = planTruncation();
+      long sentNanos = ++clock;
+      runQuery(HUB_TOTALS);
+      executeSql("DELETE FROM facts WHERE event_date = '2026-06-15'");
+      runQuery(HUB_TOTALS);
+      recordOutcome(truncation, sentNanos);
+      storeRows(acknowledgeLoad());
+      storeRows(acknowledgeLoad());
+      for (QueryTemplate template : TEMPLATES) {
+        runQuery(template);
+      }
+    }
+
+    assertThat(checkAnswers())
+        .isEqualTo(new CheckResult(2L * (2 + TEMPLATES.size()), 0, List.of()));
+  }
+
+  @Test
+  void catchesRowsThatOutlastTheirTruncation() throws SQLException {
+    recordOutcome(planTruncation(), ++clock);
+    runQuery(HUB_TOTALS);
+
+    assertViolation(Kind.STALE);
+  }
+
+  @Test
+  void plansNoTruncationBesideOpenLoad() {
+    planLoad();
+
+    assertThat(dataset.getKeys().planTruncation(table, 0, (int) ++clock)).isEmpty();
+  }
+
+  @Test
   void catchesLostLoad() throws SQLException {
     acknowledgeLoad();
     runQuery(TableQueries.AUDIT);
@@ -293,6 +328,10 @@ class ProductionCheckerTest {
         .getKeys()
         .planLoad(
             table, isPartial, List.of(0, 1), ROW_COUNT, existingShare, second, second, random);
+  }
+
+  private PlannedLoad planTruncation() {
+    return dataset.getKeys().planTruncation(table, 0, (int) ++clock).orElseThrow();
   }
 
   private PlannedLoad acknowledgeLoad() {
