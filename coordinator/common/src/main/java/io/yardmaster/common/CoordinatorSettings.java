@@ -39,7 +39,7 @@ public final class CoordinatorSettings {
           ZoneId::of);
 
   public static final List<Setting<?>> ALL =
-      List.of(NAME, DATA_DIRECTORY, RPC_ADDRESS, MYSQL_ADDRESS, HTTP_ADDRESS, TIME_ZONE);
+      List.of(NAME, ZONE, DATA_DIRECTORY, RPC_ADDRESS, MYSQL_ADDRESS, HTTP_ADDRESS, TIME_ZONE);
 
   private CoordinatorSettings() {}
 }
