@@ -1,5 +1,7 @@
 package io.yardmaster.benchmark.production.traffic;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.LoadOutcome;
 import io.yardmaster.benchmark.production.check.DatasetHistory;
@@ -66,14 +68,15 @@ public final class PartitionTruncator {
     FactTable table = getTable(history);
     KeyAllocator keys = history.getDataset().getKeys();
     long stepNanos = interval.toNanos() / WRITTEN_DAY_COUNT;
-    int firstStep = Math.floorMod(table.name().hashCode(), WRITTEN_DAY_COUNT);
-    long nanos = schedule.startNanos();
+    RandomGenerator random = new SplittableRandom(table.name().hashCode());
+    int firstStep = random.nextInt(WRITTEN_DAY_COUNT);
+    long nanos = schedule.startNanos() + random.nextLong(stepNanos);
     for (int step = firstStep;
         Math.max(nanos, DriverClock.readNanos()) < schedule.endNanos();
         step++, nanos += stepNanos) {
       Schedule.waitUntil(nanos);
       int age = step % WRITTEN_DAY_COUNT;
-      long rowCount = keys.countKeys(age) - keys.getFirstLiveIndex(age);
+      long rowCount = (long) keys.countKeys(age) - keys.getFirstLiveIndex(age);
       if (rowCount * table.columnCount() >= MIN_TRUNCATED_VALUE_COUNT) {
         keys.closeDay(age);
         truncateDay(history, age);
