@@ -1,7 +1,5 @@
 package io.yardmaster.benchmark.production.traffic;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.LoadOutcome;
 import io.yardmaster.benchmark.production.check.DatasetHistory;
@@ -18,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 
 /**
  * Truncates the written partitions of each table in turn, so that a long run does not fill the
