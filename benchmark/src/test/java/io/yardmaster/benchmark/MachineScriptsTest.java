@@ -33,6 +33,7 @@ class MachineScriptsTest {
           """
           {"secret": "a secret of at least 32 characters", "voter_count": 1, "nodes_per_machine": 3,
            "coordinators": ["127.0.0.1"], "racks": {"a": ["127.0.0.1"]}, "drivers": ["127.0.0.1"],
+           "zones": {"east": ["a", "127.0.0.1"]},
            "rpc_port": %d, "mysql_port": %d, "http_port": %d, "first_node_port": %d,
            "coordinator_java_options": "-Xmx1g", "node_java_options": "-Xmx256m", "driver_java_options": "-Xmx1g"}
           """
@@ -45,6 +46,7 @@ class MachineScriptsTest {
       try {
         runMachine("start").requireSuccess();
         runMachine("register").requireSuccess();
+        verifyZoneStatements(ports.getBasePort() + 3);
         runMachine(
                 ("drive -- --scenario single-table --buckets 3 --preload-rows 100 --rows-per-load 100"
                         + " --rows-per-second 300 --queries-per-second 5 --warm-up-seconds 1 --seconds 4 --max-lag-ms 60000")
@@ -84,6 +86,20 @@ class MachineScriptsTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.output()).contains("missing keys=['drivers'], unknown keys=['driver']");
+  }
+
+  private void verifyZoneStatements(int nodePort) {
+    assertThat(runMachine("sql", "SHOW FRONTENDS").requireSuccess()).containsOnlyOnce("\"east\"");
+    String modification = "ALTER SYSTEM MODIFY BACKEND '127.0.0.1:%d' SET ('tag.zone' = '%s')";
+    runMachine("sql", modification.formatted(nodePort, "west")).requireSuccess();
+    assertThat(runMachine("sql", "SHOW BACKENDS").requireSuccess())
+        .containsOnlyOnce("\"west\"")
+        .contains("\"east\"");
+    assertThat(runMachine("sql", modification.formatted(nodePort, "a b")).output())
+        .contains("Invalid tag.zone=");
+    assertThat(runMachine("sql", "ALTER SYSTEM DECOMMISSION ZONE 'north'").output())
+        .contains("No backend has tag.zone=");
+    runMachine("sql", "CANCEL DECOMMISSION ZONE 'west'").requireSuccess();
   }
 
   /** The tests run before the jars of bin/yardmaster exist. */

@@ -134,7 +134,8 @@ final class MetadataGenerator {
             command
                 .getAddNodesBuilder()
                 .addAllAddresses(List.of("a:1", "b:1", "c:1", "d:1"))
-                .setRack("north"));
+                .setRack("north")
+                .setZone("east"));
     for (long nodeId : image.nodes().keySet()) {
       ByteString id = ByteString.copyFromUtf8("node" + nodeId);
       applyRecord(

@@ -28,11 +28,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -65,7 +63,7 @@ public final class RepairScheduler {
   private final int maxConcurrentMoves;
 
   // A tablet can be in several queues; only its first turn counts.
-  private final Map<Priority, SequencedSet<TabletKey>> queues = new EnumMap<>(Priority.class);
+  private final Map<Priority, TabletQueue> queues = new EnumMap<>(Priority.class);
   private final Set<TabletKey> requestedTablets = new HashSet<>();
 
   /** They relieve loads and queries, so they go before the other moves. */
@@ -124,7 +122,7 @@ public final class RepairScheduler {
     TabletRepair runningRepair = runningRepairs.get(key);
     if (runningRepair == null) {
       Priority priority = getPriority(partition, bucket);
-      queues.computeIfAbsent(priority, _ -> new LinkedHashSet<>()).add(key);
+      queues.computeIfAbsent(priority, _ -> new TabletQueue()).addTablet(key);
       startRepairs();
       if (priority == Priority.BLOCKED && !runningRepairs.containsKey(key)) {
         voterCatchUp.checkVoters(key, /* excludedReplicaId= */ 0);
@@ -258,7 +256,7 @@ public final class RepairScheduler {
           int limit =
               priority == Priority.BLOCKED ? 2 * maxConcurrentRepairs : maxConcurrentRepairs;
           while (runningRepairs.size() < limit && !queue.isEmpty()) {
-            TabletKey key = queue.removeFirst();
+            TabletKey key = queue.removeNext();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
               Move move = interruptedMoves.remove(key);
               startRepair(key, move == null || isDeferredByPin(move) ? null : move);

@@ -40,6 +40,22 @@ class ReplicaAffinityTest {
   }
 
   @Test
+  void readsOnlySmallTabletsInOwnZone() {
+    fixture.topology.updateOwnZone("zone1");
+
+    warehouse.setRowCountStatistics(BUCKET_COUNT * 1_000);
+    runLookUps();
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .isNotEmpty()
+        .allMatch(request -> request.getNodeId() % 3 == 1);
+
+    warehouse.setRowCountStatistics(BUCKET_COUNT * 20_000);
+    runLookUps();
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .anyMatch(request -> request.getNodeId() % 3 != 1);
+  }
+
+  @Test
   void avoidsThePreferredReplicasOfDeadNodes() {
     warehouse.setRowCountStatistics(BUCKET_COUNT * 20_000);
     List<Long> deadNodeIds = List.of(1L, 3L);

@@ -70,7 +70,11 @@ public final class TestWarehouse {
       nodes =
           nodes.plus(
               nodeId,
-              StorageNode.newBuilder().setId(nodeId).setAddress("node" + nodeId + ":9060").build());
+              StorageNode.newBuilder()
+                  .setId(nodeId)
+                  .setAddress("node" + nodeId + ":9060")
+                  .setZone("zone" + nodeId % 3)
+                  .build());
     }
   }
 
