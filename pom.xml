@@ -21,6 +21,7 @@
     <module>coordinator/master</module>
     <module>coordinator/jobs</module>
     <module>coordinator/ingest</module>
+    <module>coordinator/routine-load</module>
     <module>coordinator/sql</module>
     <module>coordinator/planner</module>
     <module>coordinator/result-cache</module>
@@ -44,6 +45,7 @@
     <release.version>0.4.0</release.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.1.2</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.version>2.53.0</errorprone.version>
     <!-- Futures end in callbacks, and records wrap primitive arrays by design. -->
@@ -263,6 +265,11 @@
       </dependency>
       <dependency>
         <groupId>io.yardmaster</groupId>
+        <artifactId>routine-load</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
         <artifactId>result-cache</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -307,7 +314,12 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <!-- Also replaces Kafka's older version, on the class path of its tests. -->
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>${kafka.version}</version>
+      </dependency>
+      <dependency>
+        <!-- Also replaces Kafka's older version. -->
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.5.7-6</version>

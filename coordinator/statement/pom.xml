@@ -25,6 +25,10 @@
       <artifactId>jobs</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>routine-load</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

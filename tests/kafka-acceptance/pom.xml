@@ -9,16 +9,17 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kafka-acceptance</artifactId>
-  <description>End-to-end tests with a Kafka broker and a Connect worker</description>
-
-  <properties>
-    <kafka.version>4.1.2</kafka.version>
-  </properties>
+  <description>End-to-end tests with Kafka brokers: Routine Load, and a Connect worker</description>
 
   <dependencies>
     <dependency>
       <groupId>io.yardmaster</groupId>
       <artifactId>testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>adoption</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -10,6 +10,8 @@
   <logger name="io.yardmaster" level="${yardmaster.log.level:-INFO}"/>
   <!-- It warns three times a second about each dead peer; the journal reports that once. -->
   <logger name="com.alipay.sofa.jraft" level="ERROR"/>
+  <!-- It warns about each attempt to reach a broker; SHOW ROUTINE LOAD has the cause. -->
+  <logger name="org.apache.kafka" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -8,7 +8,7 @@ standaloneIndex: indexDefinition EOF;
 writeStatement
   : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
   | createViewStatement | alterTableStatement | accountStatement | clusterStatement | jobStatement
-  | indexStatement | cancelAlterStatement
+  | indexStatement | routineLoadStatement | cancelAlterStatement
   ;
 
 readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
@@ -18,7 +18,7 @@ unsupportedStatement
   : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'HELP' | 'INSTALL'
   | 'LOAD' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
   | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNINSTALL' | 'UNSET' | 'INSERT' 'IGNORE' | 'WARM' 'UP'
-  | 'SET' 'PROPERTY'
+  | 'SET' 'PROPERTY' | 'SHOW' 'ALL'? 'CREATE' 'ROUTINE' 'LOAD'
   | 'ADMIN' ('CANCEL' | 'CLEAN' | 'COMPACT' | 'COPY' | 'DIAGNOSE' | 'REBALANCE' | 'SET' | 'CHECK' 'TABLET')
   | ('CREATE' | 'DROP' | 'ALTER')
     ('ALIAS' | 'AGGREGATE' | 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'GLOBAL' | 'PROCEDURE' | 'TEMPORARY' | 'TRIGGER')
@@ -28,7 +28,7 @@ unsupportedStatement
 unsupportedObject
   : 'ANALYZE' | 'BACKUP' | 'BROKER' | 'DELETE' | 'ENCRYPTKEY' | 'ENCRYPTKEYS' | 'EXPORT' | 'FILE' | 'FUNCTIONS' | 'JOB'
   | 'PROC' | 'PROPERTY' | 'REPOSITORY' | 'REPOSITORIES' | 'RESOURCE' | 'RESOURCES' | 'RESTORE' | 'SNAPSHOT'
-  | 'SQL_BLOCK_RULE' | 'TRASH' | 'ROUTINE'? 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'SYNC' 'JOB'
+  | 'SQL_BLOCK_RULE' | 'TRASH' | 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'SYNC' 'JOB'
   | ('ROW' | 'STORAGE') 'POLICY' | 'STORAGE' ('VAULT' | 'VAULTS') | 'WORKLOAD' ('GROUP' | 'GROUPS' | 'POLICY')
   | ('TABLE' | 'COLUMN' | 'QUERY')? 'STATS' | ('FRONTEND' | 'BACKEND') 'CONFIG' | 'DATA' 'SKEW'
   | 'ALTER' 'TABLE' ('ROLLUP' | 'MATERIALIZED' 'VIEW')
@@ -317,7 +317,7 @@ stringList: STRING_LITERAL (',' STRING_LITERAL)*;
 describeStatement: ('DESC' | 'DESCRIBE' | 'EXPLAIN') qualifiedName;
 
 showStatement
-  : 'ADMIN'? 'SHOW' full='FULL'? (catalogListing | clusterListing | serverListing | incidentListing)
+  : 'ADMIN'? 'SHOW' full='FULL'? (catalogListing | clusterListing | serverListing | incidentListing | routineLoadListing)
     ('LIKE' pattern=STRING_LITERAL | 'WHERE' where=expression)? orderBy? limit?
   ;
 
@@ -363,3 +363,33 @@ serverListing
 databaseClause: ('FROM' | 'IN') qualifiedName;
 
 nameOrString: identifier | STRING_LITERAL;
+
+// Routine Load
+
+routineLoadStatement
+  : 'CREATE' 'ROUTINE' 'LOAD' name=qualifiedName ('ON' table=identifier)?
+    ('WITH' mergeType=('APPEND' | 'DELETE' | 'MERGE'))? (loadClause (','? loadClause)*)?
+    propertiesClause? loadSource commentClause?                                  #createRoutineLoad
+  | 'ALTER' 'ROUTINE' 'LOAD' 'FOR' name=qualifiedName propertiesClause? loadSource?  #alterRoutineLoad
+  | ('PAUSE' | 'RESUME' | 'STOP') 'ROUTINE' 'LOAD' 'FOR' name=qualifiedName      #controlRoutineLoad
+  | ('PAUSE' | 'RESUME') 'ALL' 'ROUTINE' 'LOAD'                                  #controlRoutineLoad
+  ;
+
+loadClause
+  : 'COLUMNS' 'TERMINATED' 'BY' separator=STRING_LITERAL
+  | 'COLUMNS' '(' loadColumn (',' loadColumn)* ')'
+  | preceding='PRECEDING' 'FILTER' expression
+  | 'WHERE' where=expression
+  | temporary='TEMPORARY'? partitionSelection
+  | 'DELETE' 'ON' delete=expression
+  | 'ORDER' 'BY' sequence=identifier
+  ;
+
+loadColumn: identifier ('=' expression)?;
+
+loadSource: 'FROM' identifier propertyList;
+
+routineLoadListing
+  : all='ALL'? 'ROUTINE' 'LOAD' (task='TASK' | errors='ERRORS')?
+    ('FOR' name=qualifiedName | ('FROM' | 'IN') database=qualifiedName)?
+  ;

@@ -57,5 +57,13 @@ public enum ErrorCode {
   OUTCOME_UNKNOWN,
 
   CORRUPT_DATA,
-  INTERNAL_ERROR
+  INTERNAL_ERROR;
+
+  /** Returns whether background work should be repeated unchanged after this error. */
+  public boolean isTransient() {
+    return switch (this) {
+      case CONFLICT, OVERLOADED, MEMORY_LIMIT, TIMEOUT, CANCELLED, UNAVAILABLE, REPLICA_UNAVAILABLE, NOT_MASTER, OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
 }

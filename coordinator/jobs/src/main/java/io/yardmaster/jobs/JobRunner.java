@@ -68,22 +68,6 @@ final class JobRunner {
     return job != null && job.getState() == Job.State.RUNNING && job.getRunner().equals(ownAddress);
   }
 
-  private static boolean isTransient(ErrorCode code) {
-    return switch (code) {
-      case CONFLICT,
-          OVERLOADED,
-          MEMORY_LIMIT,
-          TIMEOUT,
-          CANCELLED,
-          UNAVAILABLE,
-          REPLICA_UNAVAILABLE,
-          NOT_MASTER,
-          OUTCOME_UNKNOWN ->
-          true;
-      default -> false;
-    };
-  }
-
   /** The steps of one job, from its assignment until it stops running here. */
   private final class Execution {
     private final long jobId;
@@ -150,7 +134,7 @@ final class JobRunner {
     private void handleFailure(Job job, StepContext context, YardmasterException failure) {
       String cause = Ascii.truncate(failure.getMessage(), Jobs.MAX_MESSAGE_LENGTH, "...");
       JobUpdate.Builder update = context.newUpdate();
-      if (isTransient(failure.getCode())) {
+      if (failure.getCode().isTransient()) {
         logger.info("Repeating step={} of jobId={}: {}", job.getStep(), jobId, cause);
         update.setMessage("Retrying after: " + cause);
         if (failure.getCode() == ErrorCode.CONFLICT

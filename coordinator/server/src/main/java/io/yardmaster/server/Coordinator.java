@@ -1,5 +1,8 @@
 package io.yardmaster.server;
 
+import io.yardmaster.statement.routineload.RoutineLoadAccess;
+import io.yardmaster.ingest.stream.RecordLoader;
+import io.yardmaster.routineload.RoutineLoadService;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -92,6 +95,7 @@ public final class Coordinator implements AutoCloseable {
               StatementSettings.ALL,
               List.<Setting<?>>of(
                   ReplicaCheck.INTERVAL,
+ RoutineLoadService.ALLOWED_BROKERS,
                   ResultCache.VERIFIED_ROWS_PER_SECOND,
                   ResultCache.MAX_LAG,
                   KeyedViewStore.MIN_ROW_COUNT,
@@ -233,6 +237,8 @@ public final class Coordinator implements AutoCloseable {
             Thread::startVirtualThread,
             new SecureRandom(),
             new QueryTableScanner(executor));
+    PlannerExpressionBinder binder = new PlannerExpressionBinder(parser, planner);
+    RoutineLoadService routineLoads = addComponent(RoutineLoadService.start(cluster, admission, new RecordLoader(cluster.metadata(), loads, binder), RoutineLoadAccess::checkCreator));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
         new SessionManager(
@@ -242,7 +248,7 @@ public final class Coordinator implements AutoCloseable {
             parser,
             planner,
             new RoutingQueryExecutor(cluster, admission, executor),
-            loads);
+            loads, routineLoads);
 
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);
@@ -251,12 +257,12 @@ public final class Coordinator implements AutoCloseable {
         authentication,
         cluster,
         loads,
-        new PlannerExpressionBinder(parser, planner),
+        binder,
         sessions,
         admission);
     new MonitoringRoutes(cluster, registry, this::isServing)
         .addRoutes(router, startExecutor("http-health"), startExecutor("http-metrics"));
-    new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
+    new ConsoleRoutes(cluster, sessions, routineLoads).addRoutes(router, authentication);
 
     removalHandler.registerMethods(cluster);
     ThreadEventLoop jobLoop = addComponent(new ThreadEventLoop("jobs"));

@@ -1,5 +1,6 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.ingest.LoadService;
@@ -37,7 +38,8 @@ public final class SessionManager {
       SqlTextParser parser,
       QueryPlanner planner,
       QueryExecutor executor,
-      LoadService loads) {
+      LoadService loads,
+ RoutineLoadService routineLoads) {
 
     this.cluster = cluster;
     this.admission = admission;
@@ -52,7 +54,7 @@ public final class SessionManager {
             new QueryRunner(parser, planner, executor),
             loads,
             new PredicateBudget(cluster),
-            diagnostics.incidents());
+            diagnostics.incidents(), routineLoads);
     this.sample = new QuerySample(cluster);
     this.recorder =
         new StatementRecorder(cluster.settings(), cluster.meterRegistry(), diagnostics, sample);

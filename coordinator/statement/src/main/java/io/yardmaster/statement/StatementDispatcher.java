@@ -1,5 +1,7 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.statement.routineload.RoutineLoadStatements;
+import io.yardmaster.routineload.RoutineLoadService;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
@@ -61,6 +63,7 @@ final class StatementDispatcher {
   private final CredentialCodec credentialCodec;
   private final QueryRunner queries;
   private final LoadService loads;
+  private final RoutineLoadService routineLoads;
   private final PredicateBudget predicateBudget;
   private final SessionStatements sessionStatements;
   private final ReadStatements readStatements;
@@ -72,14 +75,16 @@ final class StatementDispatcher {
       QueryRunner queries,
       LoadService loads,
       PredicateBudget predicateBudget,
-      Incidents incidents) {
+      Incidents incidents,
+      RoutineLoadService routineLoads) {
+    this.routineLoads = routineLoads;
     this.parser = parser;
     this.credentialCodec = credentialCodec;
     this.queries = queries;
     this.loads = loads;
     this.predicateBudget = predicateBudget;
     this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
-    this.readStatements = new ReadStatements(parser, queries, sessions, incidents);
+    this.readStatements = new ReadStatements(parser, queries, sessions, incidents, routineLoads);
   }
 
   StatementResult executeStatement(StatementContext context, ResultSink sink) {
@@ -224,6 +229,8 @@ final class StatementDispatcher {
           new IndexStatements(context, parser).executeStatement(index);
       case SqlParser.CancelAlterStatementContext cancel ->
           new RewriteStatements(context).cancelRewrite(cancel);
+      case SqlParser.RoutineLoadStatementContext load ->
+ new RoutineLoadStatements(context, routineLoads.getEditor()).executeStatement(load);
       case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }

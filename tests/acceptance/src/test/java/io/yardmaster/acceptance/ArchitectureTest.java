@@ -32,6 +32,7 @@ class ArchitectureTest {
           "master",
           "jobs",
           "ingest",
+          "routine-load",
           "sql",
           "planner",
           "result-cache",
@@ -58,12 +59,13 @@ class ArchitectureTest {
       master,       common admission protocol rpc consensus metadata cluster
       jobs,         common admission protocol engine rpc consensus metadata cluster
       ingest,       common admission protocol engine rpc consensus metadata cluster
+      routine-load, common admission protocol rpc metadata cluster jobs ingest
       sql,          common admission
       planner,      common admission protocol engine sql metadata
       result-cache, common admission protocol engine rpc metadata cluster sql planner
       query,        common admission protocol engine rpc metadata cluster sql planner result-cache
-      statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest jobs
-      server,       common admission protocol engine rpc consensus metadata cluster sql planner result-cache query ingest statement master jobs
+      statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest jobs routine-load
+      server,       common admission protocol engine rpc consensus metadata cluster sql planner result-cache query ingest statement master jobs routine-load
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));
@@ -86,6 +88,7 @@ class ArchitectureTest {
   @CsvSource({
     "com.alipay.., consensus",
     "org.apache.calcite.., planner",
+    "org.apache.kafka.., routine-load",
     "io.yardmaster.master.repair.., master",
     "io.yardmaster.master.transaction.., master"
   })

@@ -1,5 +1,6 @@
 package io.yardmaster.server.console;
 
+import io.yardmaster.routineload.RoutineLoadService;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -54,8 +55,10 @@ public final class ConsoleRoutes {
   private final ClusterContext cluster;
   private final SessionManager sessions;
   private final TableSummaries tables = new TableSummaries();
+  private final RoutineLoadService routineLoads;
 
-  public ConsoleRoutes(ClusterContext cluster, SessionManager sessions) {
+  public ConsoleRoutes(ClusterContext cluster, SessionManager sessions, RoutineLoadService routineLoads) {
+    this.routineLoads = routineLoads;
     this.cluster = cluster;
     this.sessions = sessions;
   }
@@ -83,6 +86,7 @@ public final class ConsoleRoutes {
             .awaitCatchUp()
             .handle((_, failure) -> failure == null)
             .completeOnTimeout(false, PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    var routineLoadRows = CompletableFuture.supplyAsync(() -> RoutineLoadRow.collect(cluster.metadata().getImage(), routineLoads), Thread::startVirtualThread);
     var activities = callCoordinators(GET_ACTIVITY, Activity.class);
     CompletableFuture<Map<String, TrafficCounters.Totals>> traffic =
         callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class);
@@ -101,7 +105,7 @@ public final class ConsoleRoutes {
                 barrier.join(),
                 activities.join(),
                 traffic.join(),
-                Lists.transform(failedLoads, FailedLoad::fromIncident)))
+                Lists.transform(failedLoads, FailedLoad::fromIncident), routineLoadRows.join()))
         .toFuture();
   }
 

@@ -177,6 +177,12 @@ function renderFailedLoads() {
     [reason, label, table, `${user} at ${client}`, formatTime(timeMillis)]));
 }
 
+function renderRoutineLoads() {
+  find("#routine-load-panel").hidden = overview.routineLoads.length === 0;
+  renderRows("#routine-loads", overview.routineLoads.map(({ name, state, lagRecords, lagSeconds, rejectedRows, message }) =>
+    [name, state, ...[lagRecords, lagSeconds, rejectedRows].map((value) => (value == null ? "–" : formatNumber(value))), message]));
+}
+
 function renderStatements() {
   const statements = overview.coordinators
     .flatMap((member) => member.activity?.statements ?? [])
@@ -264,6 +270,7 @@ function renderOverview(latest) {
   renderNodes();
   renderStatements();
   renderFailedLoads();
+  renderRoutineLoads();
   renderTables(previous);
   renderCoordinators(previous);
   if (previous !== latest) {

@@ -1,5 +1,8 @@
 package io.yardmaster.statement.read;
 
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.statement.listing.RoutineLoadListings;
+import io.yardmaster.routineload.RoutineLoadService;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -33,9 +36,11 @@ public final class ReadStatements {
   private final QueryRunner queries;
   private final SessionRegistry sessions;
   private final Incidents incidents;
+  private final RoutineLoadService routineLoads;
 
   public ReadStatements(
-      SqlTextParser parser, QueryRunner queries, SessionRegistry sessions, Incidents incidents) {
+      SqlTextParser parser, QueryRunner queries, SessionRegistry sessions, Incidents incidents, RoutineLoadService routineLoads) {
+    this.routineLoads = routineLoads;
     this.parser = parser;
     this.queries = queries;
     this.sessions = sessions;
@@ -70,6 +75,9 @@ public final class ReadStatements {
       return new CatalogListings(context, catalog)
           .createListing(show.catalogListing(), show.full != null, parser);
     }
+    if (show.routineLoadListing() != null) {
+ return new RoutineLoadListings(context, routineLoads).createListing(show.routineLoadListing());
+}
     if (show.incidentListing() != null) {
       return new IncidentListings(context, incidents).createListing(show.incidentListing());
     }
@@ -79,11 +87,19 @@ public final class ReadStatements {
             .createListing(show.serverListing(), show.full != null);
   }
 
+  private static String getPatternColumn(ShowStatementContext show, VirtualTable table) {
+    return table.columns().stream()
+        .map(NamedColumn::name)
+        .filter(name -> show.routineLoadListing() == null || name.matches("(Job)?Name"))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Every SHOW takes WHERE, ORDER BY and LIMIT, which a query over its rows evaluates. */
   private static String getQueryClauses(ShowStatementContext show, VirtualTable table) {
     StringJoiner clauses = new StringJoiner(" ");
     if (show.pattern != null) {
-      String column = SqlQuoting.quoteIdentifier(table.columns().getFirst().name());
+      String column = SqlQuoting.quoteIdentifier(getPatternColumn(show, table));
       boolean ignoresCase =
           show.serverListing() != null || show.catalogListing() instanceof ShowColumnsContext;
       clauses.add(

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.security;
 
+import io.yardmaster.common.SecretCipher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -46,17 +47,12 @@ public final class CredentialCodec {
   private static final int ITERATION_COUNT = 100_000;
   private static final int SALT_LENGTH = 16;
   private static final int HASH_BITS = 256;
-  private static final int NONCE_LENGTH = 12;
-  private static final int TAG_BITS = 128;
 
   private final SecureRandom random = new SecureRandom();
-  private final SecretKeySpec encryptionKey;
+  private final SecretCipher cipher;
 
   public CredentialCodec(String clusterSecret) {
-    encryptionKey =
-        new SecretKeySpec(
-            Hashing.sha256().hashString("password verifiers:" + clusterSecret, UTF_8).asBytes(),
-            "AES");
+    cipher = new SecretCipher("password verifiers", clusterSecret);
   }
 
   /** Encodes a password with verifiers for {@code schemes}. The empty password has no entries. */
@@ -105,7 +101,7 @@ public final class CredentialCodec {
     }
     for (ScrambleScheme scheme : ScrambleScheme.values()) {
       Optional.ofNullable(credentials.get(getEncryptedKey(scheme)))
-          .flatMap(encrypted -> decryptVerifier(encrypted.toByteArray()))
+          .flatMap(encrypted -> cipher.decrypt(encrypted.toByteArray()))
           .ifPresent(verifier -> verifiers.put(scheme, verifier));
     }
     return verifiers;
@@ -143,30 +139,7 @@ public final class CredentialCodec {
   }
 
   private ByteString encryptVerifier(byte[] verifier) {
-    byte[] nonce = createRandomBytes(NONCE_LENGTH);
-    try {
-      return ByteString.copyFrom(
-          Bytes.concat(nonce, createCipher(Cipher.ENCRYPT_MODE, nonce).doFinal(verifier)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-GCM encryption failed", e);
-    }
-  }
-
-  private Optional<byte[]> decryptVerifier(byte[] encrypted) {
-    try {
-      Cipher cipher = createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(encrypted, NONCE_LENGTH));
-      return Optional.of(cipher.doFinal(encrypted, NONCE_LENGTH, encrypted.length - NONCE_LENGTH));
-    } catch (AEADBadTagException e) {
-      return Optional.empty();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-GCM decryption failed", e);
-    }
-  }
-
-  private Cipher createCipher(int mode, byte[] nonce) throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    cipher.init(mode, encryptionKey, new GCMParameterSpec(TAG_BITS, nonce));
-    return cipher;
+    return ByteString.copyFrom(cipher.encrypt(verifier));
   }
 
   private byte[] createRandomBytes(int length) {

@@ -1,0 +1,155 @@
+package io.yardmaster.routineload;
+
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import java.util.Collection;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import com.google.common.collect.ImmutableMap;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.TopicPartition;
+import com.google.common.base.Verify;
+
+/** One consumer, on a virtual thread, that fetches for the readers of several topics. */
+final class Fetcher {
+  /** One thread decodes the records of all of them. */
+  private static final int MAX_READER_COUNT = 64;
+
+  /** It bounds the delay until a new reader starts, or one that had no memory continues. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+
+  private static final ImmutableMap<String, Object> CONSUMER_SETTINGS =
+      ImmutableMap.of(
+          "allow.auto.create.topics", false,
+          "auto.offset.reset", "none",
+          "fetch.max.bytes", 4 << 20,
+          "fetch.max.wait.ms", 200,
+          "isolation.level", "read_committed",
+          "max.partition.fetch.bytes", 2 << 20,
+          "max.poll.records", 2_000,
+          "receive.buffer.bytes", -1,
+          "request.timeout.ms", 10_000);
+
+  private final Map<String, Object> settings;
+
+  /** Guarded by this. A consumer has one position in a partition, and so one reader of a topic. */
+  private final Map<String, PartitionReader> readersByTopic = new HashMap<>();
+
+  private boolean isClosed;
+
+  private Fetcher(Map<String, Object> settings) {
+    this.settings = settings;
+  }
+
+  /** It ends with its last reader. */
+  static Fetcher start(PartitionReader reader, Map<String, Object> settings) {
+    Fetcher fetcher = new Fetcher(settings);
+    Verify.verify(fetcher.tryAddReader(reader, settings));
+    Thread.ofVirtual().name("kafka-fetcher").start(fetcher::runConsumer);
+    return fetcher;
+  }
+
+  synchronized boolean tryAddReader(PartitionReader reader, Map<String, Object> readerSettings) {
+    PartitionReader earlier = readersByTopic.get(reader.getTopic());
+    if (isClosed
+        || (earlier == null ? readersByTopic.size() >= MAX_READER_COUNT : earlier.isFetching())
+        || !settings.equals(readerSettings)) {
+      return false;
+    }
+    readersByTopic.put(reader.getTopic(), reader);
+    return true;
+  }
+
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  private void runConsumer() {
+    Map<String, Object> consumerSettings = KafkaConnection.completeSettings(settings);
+    consumerSettings.putAll(CONSUMER_SETTINGS);
+    // Without a group, the consumer starts no thread.
+    try (KafkaConsumer<ByteBuffer, byte[]> consumer =
+        new KafkaConsumer<>(
+            consumerSettings, new ByteBufferDeserializer(), new ByteArrayDeserializer())) {
+      Map<String, PartitionReader> assigned = Map.of();
+      for (var readers = listReaders(); !readers.isEmpty(); readers = listReaders()) {
+        if (!readers.equals(assigned)) {
+          assignPartitions(consumer, readers, assigned);
+          assigned = readers;
+        }
+        pollRecords(consumer, readers);
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The cause may be in one topic, so each reader's next attempt gets a consumer of its own.
+      Collection<PartitionReader> readers = closeFetcher();
+      readers.forEach(
+          reader -> reader.failFetch(KafkaConnection.describeFailure(e), readers.size() > 1));
+    }
+  }
+
+  private synchronized Map<String, PartitionReader> listReaders() {
+    readersByTopic.values().removeIf(reader -> !reader.isFetching());
+    isClosed = readersByTopic.isEmpty();
+    return Map.copyOf(readersByTopic);
+  }
+
+  private synchronized Collection<PartitionReader> closeFetcher() {
+    isClosed = true;
+    return List.copyOf(readersByTopic.values());
+  }
+
+  private static void assignPartitions(
+      KafkaConsumer<?, ?> consumer,
+      Map<String, PartitionReader> readers,
+      Map<String, PartitionReader> previousReaders) {
+    consumer.assign(
+        readers.values().stream()
+            .flatMap(reader -> reader.getStartOffsets().keySet().stream())
+            .toList());
+    readers.forEach(
+        (topic, reader) -> {
+          if (!reader.equals(previousReaders.get(topic))) {
+            reader.getStartOffsets().forEach(consumer::seek);
+          }
+        });
+  }
+
+  private static void pollRecords(
+      KafkaConsumer<ByteBuffer, byte[]> consumer, Map<String, PartitionReader> readers) {
+    Set<TopicPartition> full = new HashSet<>();
+    readers.values().forEach(reader -> reader.collectFullPartitions(full));
+    consumer.resume(Sets.difference(consumer.paused(), full).immutableCopy());
+    consumer.pause(full);
+    try {
+      ConsumerRecords<ByteBuffer, byte[]> records = consumer.poll(POLL_TIMEOUT);
+      records
+          .nextOffsets()
+          .forEach(
+              (partition, next) ->
+                  Objects.requireNonNull(readers.get(partition.topic()))
+                      .addRecords(partition.partition(), records.records(partition), next.offset()));
+    } catch (OffsetOutOfRangeException e) {
+      e.offsetOutOfRangePartitions()
+          .forEach(
+              (partition, offset) ->
+                  Objects.requireNonNull(readers.get(partition.topic()))
+                      .reportMissingOffset(partition.partition(), offset));
+    } catch (TopicAuthorizationException e) {
+      Maps.filterKeys(readers, e.unauthorizedTopics()::contains)
+          .values()
+          .forEach(reader -> reader.failFetch(KafkaConnection.describeFailure(e), false));
+    }
+    readers.values().forEach(PartitionReader::startBatches);
+  }
+}

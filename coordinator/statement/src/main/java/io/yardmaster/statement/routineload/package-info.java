@@ -1,0 +1,5 @@
+/** The statements that create and control routine loads. */
+@NullMarked
+package io.yardmaster.statement.routineload;
+
+import org.jspecify.annotations.NullMarked;
