@@ -106,3 +106,10 @@ groups:
         annotations:
           summary: "Query p99 is {{ $value | humanizeDuration }}."
           runbook: docs/monitoring.md#queriesslow
+      - alert: YardmasterRoutineLoadBehind
+        expr: max by (database, name) (yardmaster_routine_load_lag_seconds) > 300 or max by (database, name) (yardmaster_routine_load_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Routine load {{ $labels.database }}.{{ $labels.name }} is behind or cannot read its topic."
+          runbook: docs/monitoring.md#routineloadbehind

@@ -47,6 +47,8 @@ tests:
         values: 0+100x200
       - series: 'yardmaster_statement_duration_seconds_bucket{kind="query", le="+Inf"}'
         values: 0+100x200
+      - series: 'yardmaster_routine_load_lag_seconds{database="freight", name="scans"}'
+        values: 200x59 400x140
     promql_expr_test:
       - expr: count_over_time(ALERTS[1h])
         eval_time: 59m
@@ -69,3 +71,4 @@ tests:
           - {labels: '{alertname="YardmasterLoadsFailing"}', value: 1}
           - {labels: '{alertname="YardmasterLoadsSlow"}', value: 1}
           - {labels: '{alertname="YardmasterQueriesSlow"}', value: 1}
+          - {labels: '{alertname="YardmasterRoutineLoadBehind"}', value: 1}

@@ -62,7 +62,16 @@ public enum ErrorCode {
   /** Returns whether background work should be repeated unchanged after this error. */
   public boolean isTransient() {
     return switch (this) {
-      case CONFLICT, OVERLOADED, MEMORY_LIMIT, TIMEOUT, CANCELLED, UNAVAILABLE, REPLICA_UNAVAILABLE, NOT_MASTER, OUTCOME_UNKNOWN -> true;
+      case CONFLICT,
+          OVERLOADED,
+          MEMORY_LIMIT,
+          TIMEOUT,
+          CANCELLED,
+          UNAVAILABLE,
+          REPLICA_UNAVAILABLE,
+          NOT_MASTER,
+          OUTCOME_UNKNOWN ->
+          true;
       default -> false;
     };
   }

@@ -1,18 +1,21 @@
 package io.yardmaster.common;
 
-import javax.crypto.AEADBadTagException;
-import java.util.Arrays;
-import com.google.common.primitives.Bytes;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import java.security.GeneralSecurityException;
-import com.google.common.hash.Hashing;
-import java.util.Optional;
-import javax.crypto.spec.SecretKeySpec;
-import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Encrypts stored secrets with AES-GCM, under a key derived from the cluster secret. Thread-safe. */
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Optional;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Encrypts stored secrets with AES-GCM, under a key derived from the cluster secret. Thread-safe.
+ */
 public final class SecretCipher {
   private static final int NONCE_LENGTH = 12;
   private static final int TAG_BITS = 128;

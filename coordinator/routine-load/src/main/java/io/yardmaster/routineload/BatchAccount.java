@@ -3,17 +3,17 @@ package io.yardmaster.routineload;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.EvictingQueue;
-import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.metadata.Jobs;
-import java.util.List;
 import com.google.common.math.LongMath;
-import java.util.Queue;
 import io.yardmaster.ingest.stream.RecordLoader;
-import io.yardmaster.metadata.proto.RejectedRecord;
 import io.yardmaster.ingest.stream.RowReport;
+import io.yardmaster.metadata.Jobs;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.RejectedRecord;
 import io.yardmaster.metadata.proto.StreamBatch;
 import io.yardmaster.metadata.proto.StreamState;
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
+import java.util.List;
+import java.util.Queue;
 
 /** Counts the rows of one batch, and applies the job's error limits to them. */
 final class BatchAccount implements RecordLoader.BatchListener {

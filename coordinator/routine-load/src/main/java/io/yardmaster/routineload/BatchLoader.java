@@ -1,22 +1,22 @@
 package io.yardmaster.routineload;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
-import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import io.yardmaster.metadata.MetadataImage;
-import java.util.Optional;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.stream.RecordLoader;
 import io.yardmaster.ingest.stream.RowReport;
-import io.yardmaster.metadata.proto.StreamBatch;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.StreamBatch;
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
+import io.yardmaster.routineload.proto.JobDefinition;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Loads the batches of one step of a job. Thread-safe. */
 final class BatchLoader {
@@ -39,7 +39,9 @@ final class BatchLoader {
     headers = JobProperties.createHeaders(definition);
   }
 
-  /** Blocks until the batch has committed. Throws a {@link PauseRequest}, or else an error to retry. */
+  /**
+   * Blocks until the batch has committed. Throws a {@link PauseRequest}, or else an error to retry.
+   */
   void loadBatch(RecordBatch batch) {
     // A consumer continues at the same offsets in a recreated topic. If the topic still has the
     // job's id after the records have arrived, they are from the job's topic.

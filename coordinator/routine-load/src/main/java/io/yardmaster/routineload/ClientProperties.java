@@ -1,17 +1,17 @@
 package io.yardmaster.routineload;
 
 import com.google.common.base.Ascii;
-import io.yardmaster.common.ErrorCode;
-import java.util.HashMap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
-import com.google.common.collect.Sets;
-import java.util.TreeSet;
-import io.yardmaster.common.YardmasterException;
 
 /**
  * Translates the properties of librdkafka, which Doris uses, into settings of the Java client. Only
@@ -123,7 +123,9 @@ final class ClientProperties {
                 quoteJaasValue(properties, "sasl.password")));
   }
 
-  /** The client parses it with {@link java.io.StreamTokenizer}, whose strings end at a line break. */
+  /**
+   * The client parses it with {@link java.io.StreamTokenizer}, whose strings end at a line break.
+   */
   private static String quoteJaasValue(Map<String, String> properties, String name) {
     String value = properties.get(name);
     if (value == null) {
@@ -131,7 +133,11 @@ final class ClientProperties {
           ErrorCode.INVALID_ARGUMENT, "SASL needs %s%s".formatted(PREFIX, name));
     }
     return '"'
-        + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n").replace("\r", "\\r")
+        + value
+            .replace("\\", "\\\\")
+            .replace("\"", "\\\"")
+            .replace("\n", "\\n")
+            .replace("\r", "\\r")
         + '"';
   }
 

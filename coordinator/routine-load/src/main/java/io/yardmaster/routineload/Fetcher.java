@@ -1,25 +1,25 @@
 package io.yardmaster.routineload;
 
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import com.google.common.base.Verify;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
-import java.util.Collection;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import com.google.common.collect.ImmutableMap;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import com.google.common.base.Verify;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** One consumer, on a virtual thread, that fetches for the readers of several topics. */
 final class Fetcher {
@@ -31,15 +31,24 @@ final class Fetcher {
 
   private static final ImmutableMap<String, Object> CONSUMER_SETTINGS =
       ImmutableMap.of(
-          "allow.auto.create.topics", false,
-          "auto.offset.reset", "none",
-          "fetch.max.bytes", 4 << 20,
-          "fetch.max.wait.ms", 200,
-          "isolation.level", "read_committed",
-          "max.partition.fetch.bytes", 2 << 20,
-          "max.poll.records", 2_000,
-          "receive.buffer.bytes", -1,
-          "request.timeout.ms", 10_000);
+          "allow.auto.create.topics",
+          false,
+          "auto.offset.reset",
+          "none",
+          "fetch.max.bytes",
+          4 << 20,
+          "fetch.max.wait.ms",
+          200,
+          "isolation.level",
+          "read_committed",
+          "max.partition.fetch.bytes",
+          2 << 20,
+          "max.poll.records",
+          2_000,
+          "receive.buffer.bytes",
+          -1,
+          "request.timeout.ms",
+          10_000);
 
   private final Map<String, Object> settings;
 
@@ -138,7 +147,8 @@ final class Fetcher {
           .forEach(
               (partition, next) ->
                   Objects.requireNonNull(readers.get(partition.topic()))
-                      .addRecords(partition.partition(), records.records(partition), next.offset()));
+                      .addRecords(
+                          partition.partition(), records.records(partition), next.offset()));
     } catch (OffsetOutOfRangeException e) {
       e.offsetOutOfRangePartitions()
           .forEach(

@@ -1,33 +1,33 @@
 package io.yardmaster.routineload;
 
-import com.google.protobuf.ByteString;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
-import java.util.HashMap;
+import io.yardmaster.common.SecretCipher;
+import io.yardmaster.common.TimeZones;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
 import io.yardmaster.metadata.proto.JobUpdate;
+import io.yardmaster.routineload.proto.JobDefinition;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import io.yardmaster.common.SecretCipher;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import com.google.common.base.Splitter;
-import java.nio.charset.StandardCharsets;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.common.TimeZones;
 import java.util.TreeMap;
-import io.yardmaster.common.YardmasterException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.util.regex.Pattern;
 
 /** Turns the properties of CREATE and ALTER ROUTINE LOAD into records. It blocks on Kafka. */
 public final class JobEditor {
   private static final Pattern TOPIC_NAME = Pattern.compile("[-._A-Za-z0-9]{1,249}");
-  private static final Pattern BROKER = Pattern.compile("(?:[-.\\w]+|\\[[\\p{XDigit}:.]+]):\\d{1,5}");
+  private static final Pattern BROKER =
+      Pattern.compile("(?:[-.\\w]+|\\[[\\p{XDigit}:.]+]):\\d{1,5}");
 
   private final RoutineLoadContext context;
   private final SecretCipher cipher;
@@ -62,7 +62,8 @@ public final class JobEditor {
             .setIsStream(true)
             .setDatabaseId(table.databaseId())
             .setTableId(table.id());
-    try (KafkaConnections.Lease kafka = context.connections().acquireConnection(definition.build())) {
+    try (KafkaConnections.Lease kafka =
+        context.connections().acquireConnection(definition.build())) {
       KafkaConnection.Topic topic = fetchTopic(kafka, definition.getTopic());
       definition
           .setTopicId(topic.id())
@@ -118,7 +119,9 @@ public final class JobEditor {
       offsets.keySet().retainAll(previous.keySet());
     }
     checkValid(
-        isNewTopic || !hasList || previous.keySet().containsAll(offsets.keySet())
+        isNewTopic
+            || !hasList
+            || previous.keySet().containsAll(offsets.keySet())
             || !definition.getHasFixedPartitions(),
         "kafka_partitions can only name partitions that the job reads: " + previous.keySet());
     if (isNewTopic && hasList && offsets.size() < topic.partitionCount()) {
@@ -126,7 +129,8 @@ public final class JobEditor {
     }
     definition.setTopicId(topic.id());
     update.setConfirmsOffsets(isNewTopic || offsets.keySet().containsAll(previous.keySet()));
-    for (int partition : isNewTopic ? Sets.union(previous.keySet(), offsets.keySet()) : offsets.keySet()) {
+    for (int partition :
+        isNewTopic ? Sets.union(previous.keySet(), offsets.keySet()) : offsets.keySet()) {
       JobUpdate.OffsetUpdate.Builder offset =
           update.addOffsetsBuilder().setSource(Integer.toString(partition));
       Optional.ofNullable(previous.get(partition)).ifPresent(offset::setExpectedOffset);
@@ -149,11 +153,13 @@ public final class JobEditor {
         definition.setTopic(value.strip());
       } else if (!name.startsWith(ClientProperties.PREFIX)) {
         throw new YardmasterException(
-            ErrorCode.NOT_SUPPORTED, "Property '%s' of FROM KAFKA is not supported".formatted(name));
+            ErrorCode.NOT_SUPPORTED,
+            "Property '%s' of FROM KAFKA is not supported".formatted(name));
       } else {
         name = ClientProperties.checkName(name.substring(ClientProperties.PREFIX.length()));
         if (ClientProperties.SECRET_NAMES.contains(name)) {
-          secrets.put(name, ByteString.copyFrom(cipher.encrypt(value.getBytes(StandardCharsets.UTF_8))));
+          secrets.put(
+              name, ByteString.copyFrom(cipher.encrypt(value.getBytes(StandardCharsets.UTF_8))));
         } else if (value.isEmpty()) {
           definition.removeClientProperties(name);
         } else {
@@ -193,7 +199,9 @@ public final class JobEditor {
               .formatted(definition.getSerializedSize(), RoutineLoads.MAX_DEFINITION_BYTES));
     }
     var _ = JobProperties.decode(definition.getPropertiesMap());
-    context.loader().checkHeaders(table, definition.getUser(), JobProperties.createHeaders(definition));
+    context
+        .loader()
+        .checkHeaders(table, definition.getUser(), JobProperties.createHeaders(definition));
   }
 
   private void checkBrokers(String brokerList, boolean isAdministrator) {
@@ -228,9 +236,7 @@ public final class JobEditor {
         kafka.connection(),
         definition.getTopic(),
         topic.partitionCount(),
-        TimeZones.parseZone(definition.getPropertiesOrDefault("timezone", "UTC")) instanceof ZoneId zone
-            ? zone
-            : ZoneOffset.UTC);
+        Objects.requireNonNull(TimeZones.parseZone(definition.getPropertiesOrThrow("timezone"))));
   }
 
   private static void checkValid(boolean condition, String message) {

@@ -1,9 +1,9 @@
 package io.yardmaster.routineload;
 
-import java.util.Collection;
 import io.yardmaster.metadata.proto.Job;
-import java.util.SortedMap;
 import io.yardmaster.routineload.proto.TaskStatus;
+import java.util.Collection;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -14,7 +14,10 @@ import java.util.TreeMap;
  * @param error after which one of the tasks retries, or empty
  */
 public record JobLag(
-    SortedMap<Integer, Long> recordCountsByPartition, long recordCount, double seconds, String error) {
+    SortedMap<Integer, Long> recordCountsByPartition,
+    long recordCount,
+    double seconds,
+    String error) {
   public static JobLag combineTasks(Collection<TaskStatus> tasks) {
     SortedMap<Integer, Long> counts = new TreeMap<>();
     tasks.forEach(task -> counts.putAll(task.getLagByPartitionMap()));

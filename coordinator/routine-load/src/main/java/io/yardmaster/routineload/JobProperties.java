@@ -1,15 +1,15 @@
 package io.yardmaster.routineload;
 
-import com.google.common.primitives.Doubles;
-import io.yardmaster.common.ErrorCode;
-import java.util.HashMap;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.primitives.Ints;
-import io.yardmaster.routineload.proto.JobDefinition;
-import com.google.common.primitives.Longs;
-import java.util.Map;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.routineload.proto.JobDefinition;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The PROPERTIES of a job that are no Stream Load headers.
@@ -65,6 +65,12 @@ record JobProperties(
             "Property '%s' of a routine load is not supported".formatted(name));
       }
     }
+    properties.forEach(
+        (name, value) -> {
+          if (value.isEmpty() && (name.equals("timezone") || name.equals("strict_mode"))) {
+            throw createError(name, value, "a value");
+          }
+        });
     String format = properties.getOrDefault("format", "csv");
     if (!format.matches("(?i)csv|json")) {
       throw createError("format", format, "csv or json");

@@ -1,29 +1,29 @@
 package io.yardmaster.routineload;
 
-import org.apache.kafka.clients.admin.Admin;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import io.yardmaster.common.ErrorCode;
-import java.util.HashMap;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
-import java.util.Map;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import java.util.Optional;
 import java.util.Set;
-import com.google.common.base.Throwables;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import io.yardmaster.common.YardmasterException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clients of one Kafka cluster and identity: an admin client, which has the only platform

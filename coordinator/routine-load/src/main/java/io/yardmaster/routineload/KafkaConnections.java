@@ -1,18 +1,20 @@
 package io.yardmaster.routineload;
 
-import com.google.protobuf.ByteString;
-import io.yardmaster.common.ErrorCode;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
-import io.yardmaster.routineload.proto.JobDefinition;
-import java.util.Map;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.SecretCipher;
-import java.nio.charset.StandardCharsets;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.routineload.proto.JobDefinition;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Shares a {@link KafkaConnection} among the jobs with equal brokers and credentials. Thread-safe. */
+/**
+ * Shares a {@link KafkaConnection} among the jobs with equal brokers and credentials. Thread-safe.
+ */
 final class KafkaConnections {
   private final SecretCipher cipher;
   private final Map<Map<String, Object>, KafkaConnection> connectionsBySettings = new HashMap<>();

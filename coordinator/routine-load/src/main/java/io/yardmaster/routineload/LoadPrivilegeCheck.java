@@ -1,8 +1,8 @@
 package io.yardmaster.routineload;
 
-import io.yardmaster.routineload.proto.JobDefinition;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.routineload.proto.JobDefinition;
 
 /** Decides whether the account of a job may still load into its table. */
 @FunctionalInterface

@@ -1,9 +1,9 @@
 package io.yardmaster.routineload;
 
-import java.util.Comparator;
 import com.google.common.hash.Hashing;
-import java.util.stream.IntStream;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Divides the partitions of a job among coordinators. Each computes its own share. They may

@@ -1,24 +1,24 @@
 package io.yardmaster.routineload;
 
+import io.yardmaster.routineload.RecordBatch.FetchedRecord;
+import io.yardmaster.routineload.RecordBatch.Range;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import java.util.Deque;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import io.yardmaster.routineload.RecordBatch.FetchedRecord;
-import io.yardmaster.routineload.RecordBatch.Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of a job from given offsets, until its first failure. It buffers their

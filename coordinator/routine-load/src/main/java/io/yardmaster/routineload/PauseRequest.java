@@ -1,10 +1,10 @@
 package io.yardmaster.routineload;
 
 import com.google.common.base.Ascii;
+import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
-import io.yardmaster.metadata.Jobs;
 import java.util.Map;
 
 /** Says that a job cannot go on without a user. */

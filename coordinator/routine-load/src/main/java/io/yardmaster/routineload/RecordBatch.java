@@ -1,15 +1,15 @@
 package io.yardmaster.routineload;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Consecutive records of some partitions, which commit together. */
 record RecordBatch(List<Range> ranges) {
   /** {@code value} is empty for a tombstone. */
   record FetchedRecord(int partition, long offset, long timeMillis, byte[] value) {
-    private static final int OVERHEAD_BYTES = 128;
+    private static final long OVERHEAD_BYTES = 128;
 
     long getRetainedBytes() {
       return OVERHEAD_BYTES + value.length;

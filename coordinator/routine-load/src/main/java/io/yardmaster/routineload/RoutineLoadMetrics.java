@@ -1,16 +1,16 @@
 package io.yardmaster.routineload;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import io.yardmaster.metadata.proto.Job;
-import java.util.List;
-import java.util.Map;
-import io.yardmaster.metadata.MetadataImage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
-import java.util.Objects;
 import io.micrometer.core.instrument.Tags;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.routineload.proto.TaskStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleBiFunction;
 
 /** Gauges for the partitions of each job that this coordinator reads. */
@@ -21,7 +21,8 @@ final class RoutineLoadMetrics {
   RoutineLoadMetrics(MeterRegistry registry) {
     this.registry = registry;
     addGauge("lag.records", "Kafka offsets that are not loaded", (_, lag) -> lag.recordCount());
-    addGauge("lag.seconds", "Age of the oldest record that is not loaded", (_, lag) -> lag.seconds());
+    addGauge(
+        "lag.seconds", "Age of the oldest record that is not loaded", (_, lag) -> lag.seconds());
     addGauge(
         "paused",
         "1 for a paused routine load, else 0",
@@ -41,7 +42,11 @@ final class RoutineLoadMetrics {
             Job job = Objects.requireNonNull(image.jobs().get(task.getJobId()));
             rows.add(
                 MultiGauge.Row.of(
-                    Tags.of("database", RoutineLoads.getDatabaseName(image, job), "name", job.getName()),
+                    Tags.of(
+                        "database",
+                        RoutineLoads.getDatabaseName(image, job),
+                        "name",
+                        job.getName()),
                     getValue.applyAsDouble(job, JobLag.combineTasks(List.of(task)))));
           }
           gauge.register(rows, /* overwrite= */ true);

@@ -1,23 +1,23 @@
 package io.yardmaster.routineload;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.common.Backoff;
-import io.yardmaster.metadata.proto.Command;
-import java.time.Duration;
 import io.yardmaster.common.ErrorCode;
-import java.util.HashMap;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
 import io.yardmaster.metadata.proto.JobUpdate;
+import io.yardmaster.routineload.proto.JobDefinition;
+import io.yardmaster.routineload.proto.TaskStatus;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.yardmaster.metadata.MetadataImage;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.yardmaster.routineload.proto.TaskStatus;
-import io.yardmaster.common.YardmasterException;
 
 /**
  * One coordinator's share of one step of a job. While the job runs, it keeps a {@link
@@ -159,7 +159,8 @@ final class RoutineLoadTask {
         continue;
       }
       long offset = current.getSourceOffsetsOrDefault(Integer.toString(partition), 0);
-      long lag = Math.max(endOffset, reader == null ? 0 : reader.getFetchedOffset(partition)) - offset;
+      long lag =
+          Math.max(endOffset, reader == null ? 0 : reader.getFetchedOffset(partition)) - offset;
       status.putLagByPartition(partition, Math.max(0, lag));
       if (lag > 0) {
         long ageMillis = nowMillis - findPendingRecord(partition, offset, nowMillis).timeMillis();

@@ -1,19 +1,21 @@
 package io.yardmaster.routineload;
 
-import io.yardmaster.metadata.Database;
-import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.jobs.JobCodec;
-import io.yardmaster.routineload.proto.JobDefinition;
+import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.routineload.proto.JobDefinition;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads the routine loads among the journal's jobs. */
 public final class RoutineLoads {
   public static final String KIND = "ROUTINE_LOAD";
 
-  /** With {@link #MAX_DEFINITION_BYTES}, a job then fits {@link Jobs#MAX_JOB_BYTES} at any offsets. */
+  /**
+   * With {@link #MAX_DEFINITION_BYTES}, a job then fits {@link Jobs#MAX_JOB_BYTES} at any offsets.
+   */
   static final int MAX_PARTITION_COUNT = 4_000;
 
   static final int MAX_DEFINITION_BYTES = 96 << 10;

@@ -1,25 +1,25 @@
 package io.yardmaster.routineload;
 
-import java.util.Collections;
-import java.time.DateTimeException;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.Collections;
 import java.util.HashMap;
-import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.time.LocalDateTime;
-import com.google.common.primitives.Longs;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Objects;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import java.util.Optional;
-import com.google.common.base.Splitter;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeMap;
-import io.yardmaster.common.YardmasterException;
-import java.time.ZoneId;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Where a statement tells a job to read: {@code kafka_partitions}, {@code kafka_offsets} and {@code
@@ -28,7 +28,9 @@ import java.time.ZoneId;
  * @param positionsByPartition empty without kafka_partitions
  */
 record StartPositions(
-    Map<Integer, String> positionsByPartition, Optional<String> defaultPosition, boolean isExplicit) {
+    Map<Integer, String> positionsByPartition,
+    Optional<String> defaultPosition,
+    boolean isExplicit) {
   private static final String BEGINNING = "OFFSET_BEGINNING";
   private static final String END = "OFFSET_END";
   private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
@@ -71,7 +73,9 @@ record StartPositions(
   Map<Integer, Long> resolveOffsets(
       KafkaConnection connection, String topic, int partitionCount, ZoneId zone) {
     Map<Integer, String> positions = new TreeMap<>(positionsByPartition);
-    for (int partition = 0; positionsByPartition.isEmpty() && partition < partitionCount; partition++) {
+    for (int partition = 0;
+        positionsByPartition.isEmpty() && partition < partitionCount;
+        partition++) {
       positions.put(partition, defaultPosition.orElse(END));
     }
     if (positions.size() > RoutineLoads.MAX_PARTITION_COUNT) {
@@ -92,7 +96,8 @@ record StartPositions(
             times.put(partition, OffsetSpec.forTimestamp(parseTime(position, zone)));
           }
         });
-    var starts = awaitOffsets(connection, Maps.toMap(requested.keySet(), _ -> OffsetSpec.earliest()));
+    var starts =
+        awaitOffsets(connection, Maps.toMap(requested.keySet(), _ -> OffsetSpec.earliest()));
     // A time after the last record stands for the end, which must not be later than that lookup.
     var ends = awaitOffsets(connection, Maps.toMap(requested.keySet(), _ -> OffsetSpec.latest()));
     var timedOffsets = awaitOffsets(connection, times);
@@ -124,7 +129,8 @@ record StartPositions(
   private static long parseTime(String position, ZoneId zone) {
     try {
       return Math.max(
-          0, LocalDateTime.parse(position.replace(' ', 'T')).atZone(zone).toInstant().toEpochMilli());
+          0,
+          LocalDateTime.parse(position.replace(' ', 'T')).atZone(zone).toInstant().toEpochMilli());
     } catch (DateTimeException | ArithmeticException _) {
       throw JobProperties.createError(
           "kafka_offsets",

@@ -1,18 +1,18 @@
 package io.yardmaster.routineload;
 
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import io.yardmaster.common.Futures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import io.yardmaster.common.YardmasterException;
 
 /** Asks each Kafka cluster about the topics of all local tasks at once. Thread-safe. */
 final class TopicMonitor {
@@ -30,7 +30,9 @@ final class TopicMonitor {
     tasksByConnection.forEach(
         (connection, sharingTasks) -> {
           if (busyConnections.add(connection)) {
-            Thread.ofVirtual().name("kafka-monitor").start(() -> runRound(connection, sharingTasks));
+            Thread.ofVirtual()
+                .name("kafka-monitor")
+                .start(() -> runRound(connection, sharingTasks));
           }
         });
   }
@@ -72,7 +74,8 @@ final class TopicMonitor {
     Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
     for (RoutineLoadTask task : tasks) {
       task.getPartitions()
-          .forEach(number -> specs.put(new TopicPartition(getTopic(task), number), OffsetSpec.latest()));
+          .forEach(
+              number -> specs.put(new TopicPartition(getTopic(task), number), OffsetSpec.latest()));
     }
     var offsets = connection.listOffsets(specs);
     for (RoutineLoadTask task : tasks) {

@@ -1,8 +1,5 @@
 package io.yardmaster.server;
 
-import io.yardmaster.statement.routineload.RoutineLoadAccess;
-import io.yardmaster.ingest.stream.RecordLoader;
-import io.yardmaster.routineload.RoutineLoadService;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -23,6 +20,7 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.stream.RecordLoader;
 import io.yardmaster.jobs.JobService;
 import io.yardmaster.jobs.replicacheck.ReplicaCheck;
 import io.yardmaster.master.Master;
@@ -41,6 +39,7 @@ import io.yardmaster.resultcache.disk.DiskContext;
 import io.yardmaster.resultcache.disk.DiskSettings;
 import io.yardmaster.resultcache.store.KeyedViewStore;
 import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
@@ -57,6 +56,7 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.index.IndexBuild;
 import io.yardmaster.statement.rewrite.RewriteJob;
+import io.yardmaster.statement.routineload.RoutineLoadAccess;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
@@ -95,7 +95,7 @@ public final class Coordinator implements AutoCloseable {
               StatementSettings.ALL,
               List.<Setting<?>>of(
                   ReplicaCheck.INTERVAL,
- RoutineLoadService.ALLOWED_BROKERS,
+                  RoutineLoadService.ALLOWED_BROKERS,
                   ResultCache.VERIFIED_ROWS_PER_SECOND,
                   ResultCache.MAX_LAG,
                   KeyedViewStore.MIN_ROW_COUNT,
@@ -238,7 +238,13 @@ public final class Coordinator implements AutoCloseable {
             new SecureRandom(),
             new QueryTableScanner(executor));
     PlannerExpressionBinder binder = new PlannerExpressionBinder(parser, planner);
-    RoutineLoadService routineLoads = addComponent(RoutineLoadService.start(cluster, admission, new RecordLoader(cluster.metadata(), loads, binder), RoutineLoadAccess::checkCreator));
+    RoutineLoadService routineLoads =
+        addComponent(
+            RoutineLoadService.start(
+                cluster,
+                admission,
+                new RecordLoader(cluster.metadata(), loads, binder),
+                RoutineLoadAccess::checkCreator));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
         new SessionManager(
@@ -248,18 +254,12 @@ public final class Coordinator implements AutoCloseable {
             parser,
             planner,
             new RoutingQueryExecutor(cluster, admission, executor),
-            loads, routineLoads);
+            loads,
+            routineLoads);
 
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);
-    LoadRoutes.addRoutes(
-        router,
-        authentication,
-        cluster,
-        loads,
-        binder,
-        sessions,
-        admission);
+    LoadRoutes.addRoutes(router, authentication, cluster, loads, binder, sessions, admission);
     new MonitoringRoutes(cluster, registry, this::isServing)
         .addRoutes(router, startExecutor("http-health"), startExecutor("http-metrics"));
     new ConsoleRoutes(cluster, sessions, routineLoads).addRoutes(router, authentication);

@@ -1,11 +1,11 @@
 package io.yardmaster.statement;
 
-import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.diagnostics.Diagnostics;
 import io.yardmaster.statement.diagnostics.Incidents;
@@ -39,7 +39,7 @@ public final class SessionManager {
       QueryPlanner planner,
       QueryExecutor executor,
       LoadService loads,
- RoutineLoadService routineLoads) {
+      RoutineLoadService routineLoads) {
 
     this.cluster = cluster;
     this.admission = admission;
@@ -54,7 +54,8 @@ public final class SessionManager {
             new QueryRunner(parser, planner, executor),
             loads,
             new PredicateBudget(cluster),
-            diagnostics.incidents(), routineLoads);
+            diagnostics.incidents(),
+            routineLoads);
     this.sample = new QuerySample(cluster);
     this.recorder =
         new StatementRecorder(cluster.settings(), cluster.meterRegistry(), diagnostics, sample);

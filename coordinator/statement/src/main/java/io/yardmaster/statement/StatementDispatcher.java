@@ -1,7 +1,5 @@
 package io.yardmaster.statement;
 
-import io.yardmaster.statement.routineload.RoutineLoadStatements;
-import io.yardmaster.routineload.RoutineLoadService;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
@@ -12,6 +10,7 @@ import io.yardmaster.ingest.ExplicitTransaction;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.sql.InsertRows;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlTextParser;
@@ -41,6 +40,7 @@ import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.read.ReadStatements;
 import io.yardmaster.statement.rewrite.RewriteStatements;
+import io.yardmaster.statement.routineload.RoutineLoadStatements;
 import io.yardmaster.statement.security.CredentialCodec;
 import io.yardmaster.statement.session.ResultSink;
 import io.yardmaster.statement.session.SessionRegistry;
@@ -230,7 +230,7 @@ final class StatementDispatcher {
       case SqlParser.CancelAlterStatementContext cancel ->
           new RewriteStatements(context).cancelRewrite(cancel);
       case SqlParser.RoutineLoadStatementContext load ->
- new RoutineLoadStatements(context, routineLoads.getEditor()).executeStatement(load);
+          new RoutineLoadStatements(context, routineLoads.getEditor()).executeStatement(load);
       case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }

@@ -1,40 +1,40 @@
 package io.yardmaster.kafka;
 
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import com.google.common.base.Verify;
-import java.io.PrintStream;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.Arrays;
-import java.util.Base64;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.nio.file.Files;
-import org.apache.kafka.metadata.storage.Formatter;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.security.KeyStore;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import org.apache.kafka.common.security.plain.PlainLoginModule;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.cli.cluster.PortReservation;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.security.scram.ScramLoginModule;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import org.apache.kafka.common.serialization.StringSerializer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.metadata.storage.Formatter;
 
 /**
- * Kafka brokers in processes of their own, on loopback ports. Each also has a listener for SASL over
- * TLS, and one for TLS with a client certificate.
+ * Kafka brokers in processes of their own, on loopback ports. Each also has a listener for SASL
+ * over TLS, and one for TLS with a client certificate.
  */
 final class KafkaBrokers implements AutoCloseable {
   static final String USER = "tracker";
@@ -54,8 +54,19 @@ final class KafkaBrokers implements AutoCloseable {
     processes = new Process[brokerCount];
     ports = PortReservation.reservePorts(brokerCount * LISTENERS.size());
     runCommand(
-        getJavaTool("keytool"), "-genkeypair", "-keyalg", "EC", "-alias", "broker", "-dname",
-        "CN=broker", "-ext", "san=ip:127.0.0.1", "-storepass", STORE_PASSWORD, "-keystore",
+        getJavaTool("keytool"),
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-alias",
+        "broker",
+        "-dname",
+        "CN=broker",
+        "-ext",
+        "san=ip:127.0.0.1",
+        "-storepass",
+        STORE_PASSWORD,
+        "-keystore",
         directory.resolve("keys.p12").toString());
     String clusterId = Uuid.randomUuid().toString();
     for (int index = 0; index < brokerCount; index++) {
@@ -68,7 +79,8 @@ final class KafkaBrokers implements AutoCloseable {
           .addDirectory(logDirectory)
           .setMetadataLogDirectory(logDirectory)
           .run();
-      Files.writeString(directory.resolve(index + ".properties"), formatSettings(index, logDirectory));
+      Files.writeString(
+          directory.resolve(index + ".properties"), formatSettings(index, logDirectory));
       startBroker(index);
     }
     admin = Admin.create(Map.of("bootstrap.servers", getBrokerList("PLAINTEXT")));
@@ -114,7 +126,9 @@ final class KafkaBrokers implements AutoCloseable {
   /** Returns once each partition has a leader. */
   void createTopic(String name, int partitionCount) {
     await(
-        admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) processes.length))).all());
+        admin
+            .createTopics(List.of(new NewTopic(name, partitionCount, (short) processes.length)))
+            .all());
     Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       ends.put(new TopicPartition(name, partition), OffsetSpec.latest());
@@ -150,11 +164,16 @@ final class KafkaBrokers implements AutoCloseable {
   void startBroker(int index) throws IOException {
     processes[index] =
         new ProcessBuilder(
-                getJavaTool("java"), "-Xmx1g", "-XX:ActiveProcessorCount=4",
-                "-cp", System.getProperty("java.class.path"), "kafka.Kafka",
+                getJavaTool("java"),
+                "-Xmx1g",
+                "-XX:ActiveProcessorCount=4",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "kafka.Kafka",
                 directory.resolve(index + ".properties").toString())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve(index + ".log").toFile()))
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(index + ".log").toFile()))
             .start();
   }
 
@@ -231,7 +250,8 @@ final class KafkaBrokers implements AutoCloseable {
   }
 
   private KeyStore loadKeys() throws Exception {
-    return KeyStore.getInstance(directory.resolve("keys.p12").toFile(), STORE_PASSWORD.toCharArray());
+    return KeyStore.getInstance(
+        directory.resolve("keys.p12").toFile(), STORE_PASSWORD.toCharArray());
   }
 
   private static String formatPem(String type, byte[] bytes) {

@@ -1,28 +1,29 @@
 package io.yardmaster.kafka;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import io.yardmaster.cli.cluster.CoordinatorClient;
-import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import io.yardmaster.cli.cluster.LocalCluster;
-import java.util.Map;
-import io.yardmaster.cli.cluster.Member;
-import java.nio.file.Path;
-import io.yardmaster.cli.cluster.Polling;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.Queue;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import io.yardmaster.testing.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Kills and pauses brokers, coordinators and nodes while two jobs load one topic. The records of
@@ -61,7 +62,13 @@ class RoutineLoadFaultTest {
       long countPerPartition = produced.get();
       reader.get();
 
-      var _ = Polling.waitUntil(TIMEOUT, () -> readCount() >= PARTITION_COUNT * countPerPartition && readLastNumbers().equals(Collections.nCopies(PARTITION_COUNT, countPerPartition)));
+      var _ =
+          Polling.waitUntil(
+              TIMEOUT,
+              () ->
+                  readCount() >= PARTITION_COUNT * countPerPartition
+                      && readLastNumbers()
+                          .equals(Collections.nCopies(PARTITION_COUNT, countPerPartition)));
       checkRead(cluster.getClient(0));
       assertThat(violations).isEmpty();
       assertThat(readCount()).isEqualTo(PARTITION_COUNT * countPerPartition);
@@ -130,7 +137,8 @@ class RoutineLoadFaultTest {
             !violations.isEmpty()
                 || (countsByReadKey.size() == 2 * PARTITION_COUNT
                     && countsByReadKey.entrySet().stream()
-                        .allMatch(entry -> entry.getValue() > earlier.getOrDefault(entry.getKey(), 0L))));
+                        .allMatch(
+                            entry -> entry.getValue() > earlier.getOrDefault(entry.getKey(), 0L))));
     assertThat(violations).isEmpty();
   }
 
@@ -141,7 +149,9 @@ class RoutineLoadFaultTest {
         "all replicas of the topic",
         () ->
             KafkaBrokers.await(kafka.getAdmin().describeTopics(List.of("events")).allTopicNames())
-                .get("events").partitions().stream()
+                .get("events")
+                .partitions()
+                .stream()
                 .allMatch(partition -> partition.isr().size() == 3));
   }
 
@@ -223,7 +233,10 @@ class RoutineLoadFaultTest {
   }
 
   private List<Long> readLastNumbers() {
-    return cluster.getClient(0).executeSql("SELECT max(number) n FROM feeds.latest GROUP BY source").stream()
+    return cluster
+        .getClient(0)
+        .executeSql("SELECT max(number) n FROM feeds.latest GROUP BY source")
+        .stream()
         .map(row -> Long.parseLong(row.get("n")))
         .toList();
   }

@@ -1,29 +1,30 @@
 package io.yardmaster.kafka;
 
-import io.yardmaster.cli.cluster.CoordinatorClient;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.List;
-import com.google.common.collect.Lists;
-import com.google.common.collect.ObjectArrays;
-import java.nio.file.Path;
-import io.yardmaster.cli.cluster.Polling;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.yardmaster.testing.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import io.yardmaster.cli.Main;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class RoutineLoadRecoveryTest {
   @Test
   void repeatsNoRowAfterRecoveryFromOlderManifest(@TempDir Path directory) throws Exception {
     try (KafkaBrokers kafka = new KafkaBrokers(directory, 1);
-        TestCluster cluster = TestCluster.builder().setCoordinatorCount(1).setNodeCount(1).start()) {
+        TestCluster cluster =
+            TestCluster.builder().setCoordinatorCount(1).setNodeCount(1).start()) {
       CoordinatorClient client = cluster.getClient(0);
       kafka.createTopic("scans", 1);
       client.executeSql("CREATE DATABASE feeds");
@@ -31,7 +32,11 @@ class RoutineLoadRecoveryTest {
           "CREATE TABLE feeds.scans (id INT) DISTRIBUTED BY HASH(id) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
       client.executeSql(
           "CREATE ROUTINE LOAD feeds.job ON scans PROPERTIES ('max_error_number' = '1') FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = 'scans', 'property.security.protocol' = 'SASL_SSL', 'property.ssl.ca.pem' = '%s', 'property.sasl.username' = '%s', 'property.sasl.password' = '%s')"
-              .formatted(kafka.getBrokerList("SASL_SSL"), kafka.getCertificatePem(), KafkaBrokers.USER, KafkaBrokers.PASSWORD));
+              .formatted(
+                  kafka.getBrokerList("SASL_SSL"),
+                  kafka.getCertificatePem(),
+                  KafkaBrokers.USER,
+                  KafkaBrokers.PASSWORD));
       kafka.produce("scans", 0, "bad", "1");
       awaitIds(client, "1");
       Path manifest = directory.resolve("manifest.jsonl");
@@ -59,13 +64,17 @@ class RoutineLoadRecoveryTest {
   }
 
   private static void runCommand(TestCluster cluster, String... arguments) {
-    String configOption = "--config=" + cluster.getCluster().getCoordinators().getFirst().configFile();
-    assertThat(Main.createCommandLine().execute(ObjectArrays.concat(arguments, configOption))).isZero();
+    String configOption =
+        "--config=" + cluster.getCluster().getCoordinators().getFirst().configFile();
+    assertThat(Main.createCommandLine().execute(ObjectArrays.concat(arguments, configOption)))
+        .isZero();
   }
 
   private static void awaitIds(CoordinatorClient client, String... expectedIds) {
     Supplier<List<String>> ids =
-        () -> Lists.transform(client.executeSql("SELECT id FROM feeds.scans ORDER BY id"), row -> row.get("id"));
+        () ->
+            Lists.transform(
+                client.executeSql("SELECT id FROM feeds.scans ORDER BY id"), row -> row.get("id"));
     var _ = Polling.waitUntil(Duration.ofMinutes(1), () -> ids.get().size() >= expectedIds.length);
     assertThat(ids.get()).containsExactly(expectedIds);
   }

@@ -1,34 +1,35 @@
 package io.yardmaster.kafka;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.yardmaster.cli.cluster.CoordinatorClient;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.yardmaster.testing.MetricsPage;
-import org.apache.kafka.clients.admin.NewPartitions;
-import java.nio.file.Path;
-import io.yardmaster.cli.cluster.Polling;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.ScramCredentialInfo;
-import org.apache.kafka.clients.admin.ScramMechanism;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.yardmaster.testing.TestCluster;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import static io.yardmaster.kafka.KafkaBrokers.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.MetricsPage;
+import io.yardmaster.testing.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each test has a topic, a table and a job of one name. */
 @Tag("long")
@@ -66,11 +67,23 @@ class RoutineLoadTest {
   @Test
   void mapsAndFiltersCsvAndKeepsEachRecordApart() {
     createTopicAndTable("csv", 1);
-    kafka.produce("csv", 0, "1,a", "2,\"open", "3,b\"", "4,c\n5,\"d\ne\"\r\n", null, "", "x,f", "99,g", "6,h");
+    kafka.produce(
+        "csv",
+        0,
+        "1,a",
+        "2,\"open",
+        "3,b\"",
+        "4,c\n5,\"d\ne\"\r\n",
+        null,
+        "",
+        "x,f",
+        "99,g",
+        "6,h");
 
     createJob(
         "csv",
-        CSV + ", COLUMNS(n, text, id = n * 10), WHERE id < 500 PROPERTIES ('enclose' = '\"', 'max_error_number' = '2')");
+        CSV
+            + ", COLUMNS(n, text, id = n * 10), WHERE id < 500 PROPERTIES ('enclose' = '\"', 'max_error_number' = '2')");
 
     awaitRows("csv", "10 a", "30 b\"", "40 c", "50 d\ne", "60 h");
     assertThat(client.executeSql("SHOW ROUTINE LOAD ERRORS FOR feeds.csv"))
@@ -80,7 +93,8 @@ class RoutineLoadTest {
         .containsEntry("Progress", "{\"0\":\"8\"}")
         .hasEntrySatisfying(
             "Statistic",
-            text -> assertThat(text).contains("\"loadedRows\":5,\"errorRows\":2,\"unselectedRows\":1"));
+            text ->
+                assertThat(text).contains("\"loadedRows\":5,\"errorRows\":2,\"unselectedRows\":1"));
   }
 
   @Test
@@ -118,10 +132,13 @@ class RoutineLoadTest {
     Polling.requireWithin(
         TIMEOUT,
         "a task on each coordinator",
-        () -> client.executeSql("SHOW ROUTINE LOAD TASK FROM feeds WHERE JobName = 'wide'").size() == 3);
+        () ->
+            client.executeSql("SHOW ROUTINE LOAD TASK FROM feeds WHERE JobName = 'wide'").size()
+                == 3);
 
     await(kafka.getAdmin().createPartitions(Map.of("wide", NewPartitions.increaseTo(4))).all());
-    IntStream.range(0, 4).forEach(partition -> kafka.produce("wide", partition, formatRow(partition)));
+    IntStream.range(0, 4)
+        .forEach(partition -> kafka.produce("wide", partition, formatRow(partition)));
 
     awaitRows("wide", "0 row", "1 row", "2 row", "3 row");
     client.executeSql("PAUSE ROUTINE LOAD FOR feeds.wide");
@@ -132,8 +149,11 @@ class RoutineLoadTest {
         "the lag in the metrics",
         () ->
             IntStream.range(0, 3)
-                    .mapToObj(index -> MetricsPage.fetch(cluster.getClient(index), TIMEOUT).orElseThrow())
-                    .mapToDouble(page -> page.sumValues("yardmaster_routine_load_lag_records", "name=\"wide\""))
+                    .mapToObj(
+                        index -> MetricsPage.fetch(cluster.getClient(index), TIMEOUT).orElseThrow())
+                    .mapToDouble(
+                        page ->
+                            page.sumValues("yardmaster_routine_load_lag_records", "name=\"wide\""))
                     .sum()
                 == 2);
     assertThat(client.fetchText("/console/overview", TIMEOUT))
@@ -145,7 +165,8 @@ class RoutineLoadTest {
     createTopicAndTable("atomic", 1);
     createJob("atomic", JSON);
 
-    try (var producer = kafka.createProducer(Map.of("transactional.id", "test", "compression.type", "lz4"))) {
+    try (var producer =
+        kafka.createProducer(Map.of("transactional.id", "test", "compression.type", "lz4"))) {
       producer.initTransactions();
       for (int id = 1; id <= 4; id++) {
         producer.beginTransaction();
@@ -185,13 +206,15 @@ class RoutineLoadTest {
     await(
         kafka
             .getAdmin()
-            .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
+            .deleteRecords(
+                Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
             .all());
 
     client.executeSql("RESUME ROUTINE LOAD FOR feeds.expired");
 
     awaitPause("expired", "has no offset 0");
-    alterJob("expired", "FROM KAFKA ('kafka_partitions' = '0', 'kafka_offsets' = 'OFFSET_BEGINNING')");
+    alterJob(
+        "expired", "FROM KAFKA ('kafka_partitions' = '0', 'kafka_offsets' = 'OFFSET_BEGINNING')");
     awaitRows("expired", "2 row");
   }
 
@@ -219,12 +242,15 @@ class RoutineLoadTest {
     kafka.createTopic("changes", 1);
     client.executeSql(
         "CREATE TABLE feeds.changes (id BIGINT, text STRING, kept STRING NOT NULL) UNIQUE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2");
-    client.executeSql("INSERT INTO feeds.changes VALUES (1, 'a', 'x'), (2, 'a', 'y'), (3, 'a', 'z')");
+    client.executeSql(
+        "INSERT INTO feeds.changes VALUES (1, 'a', 'x'), (2, 'a', 'y'), (3, 'a', 'z')");
     kafka.produce("changes", 0, "u,1,b", "d,2,a", "u,3,b", "u,1,c");
 
     createJob(
         "changes",
-        "WITH MERGE " + CSV + ", COLUMNS(op, id, text), DELETE ON op = 'd' PROPERTIES ('partial_columns' = 'true')");
+        "WITH MERGE "
+            + CSV
+            + ", COLUMNS(op, id, text), DELETE ON op = 'd' PROPERTIES ('partial_columns' = 'true')");
 
     awaitRows("changes", "1 c x", "3 b z");
   }
@@ -242,7 +268,8 @@ class RoutineLoadTest {
     awaitRows("moving", "1 row 0", "2 old name 7");
 
     createTable("successor");
-    client.executeSql("ALTER TABLE feeds.moving REPLACE WITH TABLE successor PROPERTIES ('swap' = 'false')");
+    client.executeSql(
+        "ALTER TABLE feeds.moving REPLACE WITH TABLE successor PROPERTIES ('swap' = 'false')");
     kafka.produce("moving", 0, formatRow(3));
     awaitRows("moving", "3 row");
 
@@ -271,12 +298,16 @@ class RoutineLoadTest {
             .alterUserScramCredentials(
                 List.of(
                     new UserScramCredentialUpsertion(
-                        "scram", new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096), scramPassword)))
+                        "scram",
+                        new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096),
+                        scramPassword)))
             .all());
     String create =
-        "CREATE ROUTINE LOAD feeds.%s ON secure " + JSON
+        "CREATE ROUTINE LOAD feeds.%s ON secure "
+            + JSON
             + " FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = 'secure', 'property.kafka_default_offsets' = 'OFFSET_BEGINNING', 'property.security.protocol' = '%s', 'property.ssl.ca.pem' = '"
-            + kafka.getCertificatePem() + "', %s)";
+            + kafka.getCertificatePem()
+            + "', %s)";
     String login =
         "'property.sasl.mechanism' = '%s', 'property.sasl.username' = '%s', 'property.sasl.password' = '%s'";
     String saslBrokers = kafka.getBrokerList("SASL_SSL");
@@ -284,12 +315,24 @@ class RoutineLoadTest {
     assertThatThrownBy(
             () ->
                 client.executeSql(
-                    create.formatted("wrong", saslBrokers, "SASL_SSL", login.formatted("PLAIN", KafkaBrokers.USER, "wrong-sesame"))))
+                    create.formatted(
+                        "wrong",
+                        saslBrokers,
+                        "SASL_SSL",
+                        login.formatted("PLAIN", KafkaBrokers.USER, "wrong-sesame"))))
         .hasStackTraceContaining("Invalid username or password");
     client.executeSql(
-        create.formatted("plain", saslBrokers, "sasl_ssl", login.formatted("PLAIN", KafkaBrokers.USER, KafkaBrokers.PASSWORD)));
+        create.formatted(
+            "plain",
+            saslBrokers,
+            "sasl_ssl",
+            login.formatted("PLAIN", KafkaBrokers.USER, KafkaBrokers.PASSWORD)));
     client.executeSql(
-        create.formatted("scram", saslBrokers, "SASL_SSL", login.formatted("SCRAM-SHA-512", "scram", scramPassword.replace("\\", "\\\\"))));
+        create.formatted(
+            "scram",
+            saslBrokers,
+            "SASL_SSL",
+            login.formatted("SCRAM-SHA-512", "scram", scramPassword.replace("\\", "\\\\"))));
     client.executeSql(
         create.formatted(
             "mutual",
@@ -300,16 +343,24 @@ class RoutineLoadTest {
 
     awaitRows("secure", "1 row", "1 row", "1 row");
     client.executeSql("PAUSE ROUTINE LOAD FOR feeds.plain");
-    assertRefused("ALTER ROUTINE LOAD FOR feeds.plain FROM KAFKA ('kafka_broker_list' = '%s')".formatted(kafka.getBrokerList("SSL")), "must repeat");
+    assertRefused(
+        "ALTER ROUTINE LOAD FOR feeds.plain FROM KAFKA ('kafka_broker_list' = '%s')"
+            .formatted(kafka.getBrokerList("SSL")),
+        "must repeat");
     String keyText = kafka.getKeyPem().lines().toList().get(1);
     assertThat(client.executeSql("SHOW ALL ROUTINE LOAD FROM feeds").toString())
         .contains("\"sasl.password\":\"***\"")
         .doesNotContain("sesame", keyText);
     // The logs, the journal and its snapshots.
     try (Stream<Path> files = Files.walk(cluster.getCluster().getDirectory().path())) {
-      for (Path file : files.filter(path -> path.toString().contains("coordinator") && Files.isRegularFile(path)).toList()) {
+      for (Path file :
+          files
+              .filter(path -> path.toString().contains("coordinator") && Files.isRegularFile(path))
+              .toList()) {
         String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-        assertThat(text.contains("sesame") || text.contains(keyText)).as("a secret in %s", file).isFalse();
+        assertThat(text.contains("sesame") || text.contains(keyText))
+            .as("a secret in %s", file)
+            .isFalse();
       }
     }
   }
@@ -319,13 +370,16 @@ class RoutineLoadTest {
     createTopicAndTable("owned", 1);
     client.executeSql("CREATE USER feeder IDENTIFIED BY 'pw'");
     client.executeSql("GRANT SELECT_PRIV ON feeds.* TO feeder");
-    CoordinatorClient user = new CoordinatorClient(client.mysqlAddress(), client.httpAddress(), "feeder", "pw");
+    CoordinatorClient user =
+        new CoordinatorClient(client.mysqlAddress(), client.httpAddress(), "feeder", "pw");
     String create = formatCreation("owned", JSON);
 
     assertThatThrownBy(() -> user.executeSql(create)).hasStackTraceContaining("LOAD_PRIV");
     client.executeSql("GRANT LOAD_PRIV ON feeds.owned TO feeder");
     assertThatThrownBy(
-            () -> user.executeSql(create.replace(kafka.getBrokerList("PLAINTEXT"), kafka.getBrokerList("SSL"))))
+            () ->
+                user.executeSql(
+                    create.replace(kafka.getBrokerList("PLAINTEXT"), kafka.getBrokerList("SSL"))))
         .hasStackTraceContaining("routine_load_brokers");
     user.executeSql(create);
     assertThat(user.executeSql("SHOW ALL ROUTINE LOAD FROM feeds")).hasSize(1);
@@ -344,9 +398,18 @@ class RoutineLoadTest {
     String create = formatCreation("picky", JSON);
 
     for (String name :
-        List.of("sasl.jaas.config", "config.providers", "ssl.truststore.location", "ssl.ca.location",
-            "interceptor.classes", "auto.offset.reset", "isolation.level", "sasl.username")) {
-      assertRefused(create.replace("'kafka_topic'", "'property.%s' = 'x', 'kafka_topic'".formatted(name)), name);
+        List.of(
+            "sasl.jaas.config",
+            "config.providers",
+            "ssl.truststore.location",
+            "ssl.ca.location",
+            "interceptor.classes",
+            "auto.offset.reset",
+            "isolation.level",
+            "sasl.username")) {
+      assertRefused(
+          create.replace("'kafka_topic'", "'property.%s' = 'x', 'kafka_topic'".formatted(name)),
+          name);
     }
     assertRefused(formatCreation("picky", "PRECEDING FILTER id > 1"), "PRECEDING FILTER");
     assertRefused(formatCreation("picky", "PROPERTIES ('workload_group' = 'a')"), "workload_group");
@@ -371,14 +434,18 @@ class RoutineLoadTest {
       for (int partition = 0; partition < 2; partition++) {
         for (String day : List.of("01", "03")) {
           long millis = Instant.parse("2026-01-" + day + "T00:00:00Z").toEpochMilli();
-          await(producer.send(new ProducerRecord<>("timed", partition, millis, null, partition + "," + day)));
+          await(
+              producer.send(
+                  new ProducerRecord<>("timed", partition, millis, null, partition + "," + day)));
         }
       }
     }
 
     client.executeSql(
         formatCreation("timed", CSV)
-            .replace("'kafka_topic'", "'kafka_partitions' = '0, 1', 'kafka_offsets' = '2026-01-02 00:00:00, OFFSET_END', 'kafka_topic'"));
+            .replace(
+                "'kafka_topic'",
+                "'kafka_partitions' = '0, 1', 'kafka_offsets' = '2026-01-02 00:00:00, OFFSET_END', 'kafka_topic'"));
     kafka.produce("timed", 1, "1,new");
 
     awaitRows("timed", "0 03", "1 new");
@@ -399,7 +466,8 @@ class RoutineLoadTest {
 
   private static void createTable(String name) {
     client.executeSql(
-        "CREATE TABLE feeds.%s (id BIGINT, text STRING) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2".formatted(name));
+        "CREATE TABLE feeds.%s (id BIGINT, text STRING) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2"
+            .formatted(name));
   }
 
   private static String formatCreation(String name, String clauses) {
@@ -439,7 +507,11 @@ class RoutineLoadTest {
                 .toList();
     var _ = Polling.waitUntil(TIMEOUT, () -> rows.get().equals(List.of(expectedRows)));
     assertThat(rows.get())
-        .as(() -> client.executeSql("SHOW ROUTINE LOAD FROM feeds WHERE TableName = '" + table + "'").toString())
+        .as(
+            () ->
+                client
+                    .executeSql("SHOW ROUTINE LOAD FROM feeds WHERE TableName = '" + table + "'")
+                    .toString())
         .containsExactly(expectedRows);
   }
 }

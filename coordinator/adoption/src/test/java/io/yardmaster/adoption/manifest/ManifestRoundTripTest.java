@@ -56,6 +56,7 @@ class ManifestRoundTripTest {
           "ClusterState.journaled_precommit_bytes",
           "ClusterState.skipped_ids",
           "ClusterState.former_names",
+          "ClusterState.stream_transaction_count",
           "Job.runner",
           "ImageEntry.id_block",
           "StorageNode.registration_index",
@@ -131,6 +132,8 @@ class ManifestRoundTripTest {
           "PartitionEntry.retained_predicates",
           "PartitionWrite.predicate_heap_bytes",
           "TransactionStatus.lost_rows_discarded",
+          // Lost: the offsets that such a decision would name.
+          "UnfinishedTransaction.stream_batches",
           // Lost: a recovery ends the rebuild of the replicas that follows such a decision.
           "ClusterState.outdated_replicas");
 

@@ -23,6 +23,7 @@ import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
 import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -386,11 +387,31 @@ final class MetadataGenerator {
     applyCommit(commit);
   }
 
+  private static Job defineStream() {
+    Job.Builder job = Job.newBuilder().setIsStream(true);
+    job.getStreamStateBuilder()
+        .setBatchCount(1)
+        .setByteCount(2)
+        .setRowCount(9)
+        .setRejectedRowCount(4)
+        .setUnselectedRowCount(3)
+        .setWindowStartRowCount(5)
+        .setWindowStartRejectedRowCount(1)
+        .setHasUnconfirmedOffsets(true)
+        .addRejectedRecordsBuilder()
+        .setSource("0")
+        .setOffset(7)
+        .setReason("invalid JSON")
+        .setTimeMillis(8);
+    return job.build();
+  }
+
   private void changeJob(Table table) {
     executeCommand(
         command ->
             command
                 .getCreateJobBuilder()
+                .mergeFrom(table.id() % 2 == 0 ? defineStream() : Job.getDefaultInstance())
                 .setKind("test")
                 .setName(chooseName())
                 .setDatabaseId(table.databaseId())

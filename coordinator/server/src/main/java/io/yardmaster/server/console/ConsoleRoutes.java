@@ -1,6 +1,5 @@
 package io.yardmaster.server.console;
 
-import io.yardmaster.routineload.RoutineLoadService;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
@@ -57,7 +57,8 @@ public final class ConsoleRoutes {
   private final TableSummaries tables = new TableSummaries();
   private final RoutineLoadService routineLoads;
 
-  public ConsoleRoutes(ClusterContext cluster, SessionManager sessions, RoutineLoadService routineLoads) {
+  public ConsoleRoutes(
+      ClusterContext cluster, SessionManager sessions, RoutineLoadService routineLoads) {
     this.routineLoads = routineLoads;
     this.cluster = cluster;
     this.sessions = sessions;
@@ -86,7 +87,10 @@ public final class ConsoleRoutes {
             .awaitCatchUp()
             .handle((_, failure) -> failure == null)
             .completeOnTimeout(false, PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    var routineLoadRows = CompletableFuture.supplyAsync(() -> RoutineLoadRow.collect(cluster.metadata().getImage(), routineLoads), Thread::startVirtualThread);
+    var routineLoadRows =
+        CompletableFuture.supplyAsync(
+            () -> RoutineLoadRow.collect(cluster.metadata().getImage(), routineLoads),
+            Thread::startVirtualThread);
     var activities = callCoordinators(GET_ACTIVITY, Activity.class);
     CompletableFuture<Map<String, TrafficCounters.Totals>> traffic =
         callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class);
@@ -105,7 +109,8 @@ public final class ConsoleRoutes {
                 barrier.join(),
                 activities.join(),
                 traffic.join(),
-                Lists.transform(failedLoads, FailedLoad::fromIncident), routineLoadRows.join()))
+                Lists.transform(failedLoads, FailedLoad::fromIncident),
+                routineLoadRows.join()))
         .toFuture();
   }
 

@@ -34,7 +34,8 @@ record Overview(
     List<NodeRow> nodes,
     List<TableRow> tables,
     Repair repair,
-    List<FailedLoad> failedLoads, List<RoutineLoadRow> routineLoads) {
+    List<FailedLoad> failedLoads,
+    List<RoutineLoadRow> routineLoads) {
   /** {@code activity} is null if the coordinator did not answer. */
   record CoordinatorRow(
       String name,
@@ -67,7 +68,8 @@ record Overview(
       boolean hasPassedBarrier,
       Map<String, Activity> activitiesByAddress,
       Map<String, TrafficCounters.Totals> trafficByAddress,
-      List<FailedLoad> failedLoads, List<RoutineLoadRow> routineLoads) {
+      List<FailedLoad> failedLoads,
+      List<RoutineLoadRow> routineLoads) {
     MetadataImage image = cluster.metadata().getImage();
     long statusEpoch = cluster.health().getStatusEpoch();
     ClusterStatus status = cluster.health().getStatus();
@@ -103,7 +105,8 @@ record Overview(
             repair.getRunningCloneCount(),
             repair.getFinishedCloneCount(),
             List.copyOf(repair.getAlertsList())),
-        failedLoads, routineLoads);
+        failedLoads,
+        routineLoads);
   }
 
   private static String getRole(

@@ -1,17 +1,17 @@
 package io.yardmaster.server.console;
 
-import java.util.Comparator;
+import com.google.common.collect.ListMultimap;
+import io.yardmaster.metadata.Jobs;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.routineload.JobLag;
-import io.yardmaster.metadata.Jobs;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
-import io.yardmaster.metadata.MetadataImage;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.routineload.RoutineLoads;
 import io.yardmaster.routineload.proto.TaskStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One unfinished routine load. Its lag is null while that of a partition is unknown. */
 record RoutineLoadRow(
@@ -34,7 +34,8 @@ record RoutineLoadRow(
         .map(job -> describeJob(image, job, JobLag.combineTasks(tasks.get(job.getId()))))
         .sorted(
             Comparator.comparing((RoutineLoadRow row) -> row.message().isEmpty())
-                .thenComparingDouble(row -> -Objects.requireNonNullElse(row.lagSeconds(), Double.MAX_VALUE)))
+                .thenComparingDouble(
+                    row -> -Objects.requireNonNullElse(row.lagSeconds(), Double.MAX_VALUE)))
         .limit(MAX_ROW_COUNT)
         .toList();
   }

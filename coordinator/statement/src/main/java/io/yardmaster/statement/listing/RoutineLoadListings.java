@@ -1,31 +1,31 @@
 package io.yardmaster.statement.listing;
 
-import com.google.common.collect.ImmutableMap;
-import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
-import io.yardmaster.routineload.JobLag;
-import io.yardmaster.metadata.Jobs;
-import com.google.common.base.Joiner;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.yardmaster.metadata.MetadataImage;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.Jobs;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.RejectedRecord;
-import io.yardmaster.statement.routineload.RoutineLoadAccess;
-import io.yardmaster.sql.grammar.SqlParser.RoutineLoadListingContext;
+import io.yardmaster.metadata.proto.StreamState;
+import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.routineload.JobLag;
 import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.routineload.RoutineLoads;
-import java.util.Set;
-import io.yardmaster.statement.session.StatementContext;
-import io.yardmaster.metadata.proto.StreamState;
-import io.yardmaster.statement.support.TableName;
+import io.yardmaster.routineload.proto.JobDefinition;
 import io.yardmaster.routineload.proto.TaskStatus;
-import java.util.TreeMap;
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.sql.grammar.SqlParser.RoutineLoadListingContext;
+import io.yardmaster.statement.routineload.RoutineLoadAccess;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.TableName;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** SHOW ROUTINE LOAD, with Doris's columns, and its TASK and ERRORS. */
 public final class RoutineLoadListings {
@@ -131,7 +131,8 @@ public final class RoutineLoadListings {
                 jobs.stream()
                     .filter(job -> job.getState() == Job.State.RUNNING)
                     .flatMap(
-                        job -> tasks.get(job.getId()).stream().map(task -> new TaskRow(job, task))));
+                        job ->
+                            tasks.get(job.getId()).stream().map(task -> new TaskRow(job, task))));
   }
 
   private VirtualTable listErrors(List<Job> jobs) {

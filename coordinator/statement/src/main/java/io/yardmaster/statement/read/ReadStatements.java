@@ -1,11 +1,10 @@
 package io.yardmaster.statement.read;
 
-import io.yardmaster.planner.context.NamedColumn;
-import io.yardmaster.statement.listing.RoutineLoadListings;
-import io.yardmaster.routineload.RoutineLoadService;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DescribeStatementContext;
@@ -18,6 +17,7 @@ import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.listing.CatalogListings;
 import io.yardmaster.statement.listing.ClusterListings;
 import io.yardmaster.statement.listing.IncidentListings;
+import io.yardmaster.statement.listing.RoutineLoadListings;
 import io.yardmaster.statement.listing.ServerListings;
 import io.yardmaster.statement.listing.TransactionListing;
 import io.yardmaster.statement.listing.VisibleCatalog;
@@ -39,7 +39,11 @@ public final class ReadStatements {
   private final RoutineLoadService routineLoads;
 
   public ReadStatements(
-      SqlTextParser parser, QueryRunner queries, SessionRegistry sessions, Incidents incidents, RoutineLoadService routineLoads) {
+      SqlTextParser parser,
+      QueryRunner queries,
+      SessionRegistry sessions,
+      Incidents incidents,
+      RoutineLoadService routineLoads) {
     this.routineLoads = routineLoads;
     this.parser = parser;
     this.queries = queries;
@@ -76,8 +80,9 @@ public final class ReadStatements {
           .createListing(show.catalogListing(), show.full != null, parser);
     }
     if (show.routineLoadListing() != null) {
- return new RoutineLoadListings(context, routineLoads).createListing(show.routineLoadListing());
-}
+      return new RoutineLoadListings(context, routineLoads)
+          .createListing(show.routineLoadListing());
+    }
     if (show.incidentListing() != null) {
       return new IncidentListings(context, incidents).createListing(show.incidentListing());
     }

@@ -1,25 +1,26 @@
 package io.yardmaster.statement.routineload;
 
-import io.yardmaster.statement.support.Clauses;
-import io.yardmaster.sql.grammar.SqlParser.CreateRoutineLoadContext;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.yardmaster.sql.grammar.SqlParser.LoadClauseContext;
-import io.yardmaster.sql.grammar.SqlParser.LoadColumnContext;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.yardmaster.sql.grammar.SqlParser.PropertyContext;
-import io.yardmaster.sql.grammar.SqlParser.PropertyListContext;
-import io.yardmaster.statement.support.SqlQuoting;
-import io.yardmaster.sql.Syntax;
-import org.antlr.v4.runtime.Token;
-import java.util.TreeMap;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeString;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.grammar.SqlParser.CreateRoutineLoadContext;
+import io.yardmaster.sql.grammar.SqlParser.LoadClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.LoadColumnContext;
+import io.yardmaster.sql.grammar.SqlParser.PropertyContext;
+import io.yardmaster.sql.grammar.SqlParser.PropertyListContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.SqlQuoting;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the clauses of CREATE ROUTINE LOAD into the Stream Load headers that they stand for. */
 final class LoadClauses {
@@ -76,10 +77,12 @@ final class LoadClauses {
     }
     if (clause.partitionSelection() != null) {
       return Map.entry(
-          "partitions", String.join(",", Clauses.decodePartitionNames(clause.partitionSelection())));
+          "partitions",
+          String.join(",", Clauses.decodePartitionNames(clause.partitionSelection())));
     }
     return Map.entry(
-        "columns", String.join(",", Lists.transform(clause.loadColumn(), LoadClauses::formatColumn)));
+        "columns",
+        String.join(",", Lists.transform(clause.loadColumn(), LoadClauses::formatColumn)));
   }
 
   /** As in Doris, "\x01" is a byte, although a string would drop that backslash. */

@@ -1,19 +1,20 @@
 package io.yardmaster.statement.routineload;
 
+import static io.yardmaster.statement.support.Errors.createError;
+
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
-import io.yardmaster.statement.security.Identity;
-import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
-import java.util.List;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.statement.security.Privilege;
-import io.yardmaster.routineload.RoutineLoads;
-import io.yardmaster.statement.session.StatementContext;
-import java.util.stream.Stream;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.routineload.RoutineLoads;
+import io.yardmaster.routineload.proto.JobDefinition;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.TableName;
-import static io.yardmaster.statement.support.Errors.createError;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the routine loads that a user may see and control: those of tables with LOAD_PRIV. */
 public final class RoutineLoadAccess {

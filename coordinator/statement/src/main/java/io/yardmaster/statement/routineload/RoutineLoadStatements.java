@@ -1,34 +1,35 @@
 package io.yardmaster.statement.routineload;
 
-import io.yardmaster.sql.grammar.SqlParser.AlterRoutineLoadContext;
-import io.yardmaster.statement.support.Clauses;
-import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.sql.grammar.SqlParser.ControlRoutineLoadContext;
-import io.yardmaster.sql.grammar.SqlParser.CreateRoutineLoadContext;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.metadata.Feature;
-import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.routineload.proto.JobDefinition;
-import io.yardmaster.routineload.JobEditor;
-import io.yardmaster.metadata.proto.JobUpdate;
-import io.yardmaster.metadata.Jobs;
-import java.util.List;
-import io.yardmaster.sql.grammar.SqlParser.LoadSourceContext;
-import io.yardmaster.metadata.MetadataImage;
-import org.jspecify.annotations.Nullable;
-import io.yardmaster.statement.security.Privilege;
-import io.yardmaster.sql.grammar.SqlParser.PropertiesClauseContext;
-import io.yardmaster.sql.grammar.SqlParser.RoutineLoadStatementContext;
-import io.yardmaster.routineload.RoutineLoads;
-import io.yardmaster.statement.session.StatementContext;
-import io.yardmaster.sql.Syntax;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.statement.support.TableName;
-import io.yardmaster.common.YardmasterException;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Jobs;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.JobUpdate;
+import io.yardmaster.routineload.JobEditor;
+import io.yardmaster.routineload.RoutineLoads;
+import io.yardmaster.routineload.proto.JobDefinition;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.grammar.SqlParser.AlterRoutineLoadContext;
+import io.yardmaster.sql.grammar.SqlParser.ControlRoutineLoadContext;
+import io.yardmaster.sql.grammar.SqlParser.CreateRoutineLoadContext;
+import io.yardmaster.sql.grammar.SqlParser.LoadSourceContext;
+import io.yardmaster.sql.grammar.SqlParser.PropertiesClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.RoutineLoadStatementContext;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER, PAUSE, RESUME and STOP ROUTINE LOAD. */
 public final class RoutineLoadStatements {
@@ -121,7 +122,9 @@ public final class RoutineLoadStatements {
           default -> resumeJob(job);
         }
       } catch (YardmasterException e) {
-        if (control.name != null || !verb.equals("resume") || e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        if (control.name != null
+            || !verb.equals("resume")
+            || e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
           throw e;
         }
         context.addWarning("Job '%s' was not resumed: %s".formatted(job.getName(), e.getMessage()));
@@ -134,7 +137,8 @@ public final class RoutineLoadStatements {
         context.getImage(), RoutineLoads.decodeDefinition(job), getTable(job));
     if (job.getState() != Job.State.RUNNING) {
       executeUpdate(
-          job, JobUpdate.newBuilder().setState(Job.State.RUNNING).setMessage("").setStartsWindow(true));
+          job,
+          JobUpdate.newBuilder().setState(Job.State.RUNNING).setMessage("").setStartsWindow(true));
     }
   }
 
