@@ -47,19 +47,33 @@ public final class MasterWarmUp {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final MasterEnvironment environment;
-  private final MasterContext masterContext;
-  private final ActiveMaster master;
+  private MasterContext masterContext;
+  private ActiveMaster master;
 
   private MasterWarmUp(EventLoop loop) {
     environment = StubEnvironment.create(loop);
     masterContext = new MasterContext(environment, /* raftTerm= */ 1, () -> {});
-    master =
-        callOnLoop(
-            result ->
-                masterContext.propose(
-                    JournalRecord.newBuilder()
-                        .setBeginEpoch(BeginEpoch.newBuilder().setClusterId(1)),
-                    _ -> result.complete(new ActiveMaster(masterContext))));
+    master = beginEpoch(masterContext);
+  }
+
+  private static ActiveMaster beginEpoch(MasterContext context) {
+    return callOnLoop(
+        context,
+        result ->
+            context.propose(
+                JournalRecord.newBuilder().setBeginEpoch(BeginEpoch.newBuilder().setClusterId(1)),
+                _ -> result.complete(new ActiveMaster(context))));
+  }
+
+  /** A master that finds nodes and tables starts differently from the first one. */
+  private void failOver() {
+    callOnLoop(
+        result -> {
+          masterContext.close();
+          result.complete(true);
+        });
+    masterContext = new MasterContext(environment, /* raftTerm= */ 2, () -> {});
+    master = beginEpoch(masterContext);
   }
 
   /** Blocks until the sample loads are visible. Closing {@code loop} then frees their master. */
@@ -75,6 +89,9 @@ public final class MasterWarmUp {
             .getObjectId();
     for (int i = 0; i < CALL_COUNT; i++) {
 
+      if (i == CALL_COUNT / 2) {
+        warmUp.failOver();
+      }
       warmUp.commitLoad(firstTxnId + i, partition);
     }
   }
@@ -158,8 +175,12 @@ public final class MasterWarmUp {
 
   @CanIgnoreReturnValue
   private <T> T callOnLoop(Consumer<CompletableFuture<T>> call) {
+    return callOnLoop(masterContext, call);
+  }
+
+  private static <T> T callOnLoop(MasterContext context, Consumer<CompletableFuture<T>> call) {
     CompletableFuture<T> reply = new CompletableFuture<>();
-    masterContext.execute(() -> call.accept(reply));
+    context.execute(() -> call.accept(reply));
     return Futures.await(reply.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 }

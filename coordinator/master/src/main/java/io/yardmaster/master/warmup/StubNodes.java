@@ -13,23 +13,28 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Storage nodes that confirm every command at once, for a single partition. For one thread. */
 final class StubNodes implements StorageClient {
   private final ListMultimap<String, Long> replicaIdsByAddress = ArrayListMultimap.create();
 
+  private final Map<String, Long> epochsByAddress = new HashMap<>();
+
   @Override
   public CompletableFuture<Reply> call(
       String address, TrafficClass trafficClass, Request request, Duration timeout) {
     Reply.Builder reply =
-        Reply.newBuilder()
-            .setStatus(Status.OK)
-            .setEpoch(request.getEpoch())
-            .setIncarnationId(ByteString.copyFromUtf8(address));
+        Reply.newBuilder().setStatus(Status.OK).setIncarnationId(ByteString.copyFromUtf8(address));
     if (request.hasHeartbeat()) {
       answerHeartbeat(address, request.getHeartbeat(), reply);
+      if (reply.getStatus() == Status.OK) {
+        epochsByAddress.put(address, request.getEpoch());
+      }
     }
+    reply.setEpoch(epochsByAddress.getOrDefault(address, 0L));
     for (ReplicaDefinition replica : request.getCreateReplicas().getReplicasList()) {
       replicaIdsByAddress.put(address, replica.getReplicaId());
       reply.getCreateReplicasBuilder().addResults(confirmReplica(replica.getReplicaId()));
@@ -64,6 +69,7 @@ final class StubNodes implements StorageClient {
         .setStatus(heartbeat.getIncarnationId().equals(id) ? Status.OK : Status.NOT_REGISTERED)
         .getHeartbeatBuilder()
         .getNodeInfoBuilder()
+        .setRegistered(true)
         .setStoreId(id)
         .setIncarnationId(id);
   }
