@@ -15,6 +15,7 @@ import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.fault.Fault;
 import io.yardmaster.testing.fault.FaultInjector;
+import io.yardmaster.testing.fault.FaultKind;
 import io.yardmaster.testing.fault.FaultyNetwork;
 import io.yardmaster.testing.fault.FencingCheck;
 import io.yardmaster.testing.fault.RandomFaults;
@@ -192,9 +193,13 @@ final class ScenarioScript {
   private void injectRandomFaults(Traffic traffic, Duration duration) {
     faultsInjected = true;
     FaultyNetwork network = getLocal().network().orElseThrow();
+    // The audit between two losses of a disk cannot tell a replaced tablet from an unrepaired one.
+    List<FaultKind> kinds =
+        options.faultKinds.stream()
+            .filter(kind -> !(options.rewritesTables && kind.destroysData()))
+            .toList();
     RandomFaults faults =
-        new RandomFaults(
-            getLocal().cluster(), network, options.faultKinds, options.seed, Progress::print);
+        new RandomFaults(getLocal().cluster(), network, kinds, options.seed, Progress::print);
     if (options.keepsFirstMembersRunning) {
       faults.exemptFromRestarts(getLocal().cluster().getCoordinators().getFirst());
       faults.exemptFromRestarts(getLocal().cluster().getNodes().getFirst());

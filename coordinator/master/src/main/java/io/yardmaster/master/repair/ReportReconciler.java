@@ -61,6 +61,7 @@ public final class ReportReconciler {
   /** Those that are requested from their nodes, and not yet compared. */
   private int fetchedReportCount;
 
+  private final DropDelays dropDelays = new DropDelays();
   private boolean isComparing;
 
   public ReportReconciler(
@@ -201,8 +202,10 @@ public final class ReportReconciler {
         unknownTabletIds.add(replica.getTabletId());
       }
     }
-    if (!retiredReplicas.isEmpty()) {
-      nodeCommands.dropReplicas(nodeId, retiredReplicas, _ -> {});
+    List<ReplicaInfo> dueReplicas =
+        dropDelays.selectDueReplicas(nodeId, retiredReplicas, transactionStore.image().catalog());
+    if (!dueReplicas.isEmpty()) {
+      nodeCommands.dropReplicas(nodeId, dueReplicas, _ -> {});
     }
     String alertKey = "unknown tablets " + nodeId;
     if (unknownTabletIds.isEmpty()) {

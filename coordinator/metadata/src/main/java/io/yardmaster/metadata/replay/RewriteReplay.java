@@ -9,6 +9,7 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Rewrites;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
@@ -120,6 +121,30 @@ record RewriteReplay(MetadataDelta delta) {
   void recordJobEnd(Job job) {
     if (delta.catalog.rewrites().isRunBy(job)) {
       endRewrite(job.getTableId());
+    }
+  }
+
+  /**
+   * Fails the rewrites of the transaction's tables, whose targets may now differ from their
+   * sources.
+   */
+  void recordDiscard(TransactionStatus transaction) {
+    for (long tableId : TransactionTables.listIds(transaction)) {
+      delta
+          .catalog
+          .rewrites()
+          .find(tableId)
+          .ifPresent(
+              rewrite ->
+                  new JobReplay(delta)
+                      .updateJob(
+                          JobUpdate.newBuilder()
+                              .setJobId(rewrite.getJobId())
+                              .setState(Job.State.FAILED)
+                              .setMessage(
+                                  "The lost rows of txnId=%d were discarded"
+                                      .formatted(transaction.getTxnId()))
+                              .build()));
     }
   }
 

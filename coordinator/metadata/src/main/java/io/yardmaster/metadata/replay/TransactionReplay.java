@@ -127,6 +127,7 @@ record TransactionReplay(MetadataDelta delta) {
       putUnfinished(transaction.toBuilder().setStatus(status));
       new CompanionReplay(delta).recordDiscard(status);
       new CommitLogReplay(delta).recordDiscard(status);
+      new RewriteReplay(delta).recordDiscard(status);
       new StreamReplay(delta).pauseAfterDiscard(transaction);
       delta.writeTransactionStore(transactionStore -> transactionStore.putDecision(status));
     }

@@ -114,6 +114,16 @@ class RewriteReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void discardedRowsFailTheJob() {
+    long txnId = commit(newCommit(image.getPartition(getTargetId()), "lost", 1, 2, 3)).getTxnId();
+
+    apply(JournalRecord.newBuilder().setDiscardLostRowsTxnId(txnId));
+
+    assertThat(image.jobs().get(jobId).getState()).isEqualTo(Job.State.FAILED);
+    assertThat(image.catalog().rewrites().byTableId()).isEmpty();
+  }
+
+  @Test
   void purgedTableLeavesNoTarget() {
     execute(
         Command.newBuilder()

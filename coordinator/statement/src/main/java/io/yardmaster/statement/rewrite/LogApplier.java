@@ -8,11 +8,13 @@ import io.yardmaster.ingest.proto.RewriteLogEntry;
 import io.yardmaster.ingest.proto.RewriteLogRecord;
 import io.yardmaster.ingest.rewrite.RewriteLog;
 import io.yardmaster.ingest.row.RowTranslator;
+import io.yardmaster.ingest.transaction.TabletPredicates;
 import io.yardmaster.ingest.transaction.TargetWriter;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.statement.proto.RewriteState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,6 +45,9 @@ final class LogApplier {
 
   /** {@code address} is that of the coordinator that has the entry. */
   private record LocatedEntry(String address, RewriteLogEntry entry) {}
+
+  /** Each bucket of a target gets the whole predicate, which stays in the heap of its nodes. */
+  private static final long MAX_PREDICATE_HEAP_BYTES = 16 << 20;
 
   private final RewriteServices services;
   private final RewriteProgress progress;
@@ -157,6 +162,7 @@ final class LogApplier {
           target,
           translator
               .translatePredicate(first.getPredicate())
+              .filter(predicate -> estimateHeapBytes(target, predicate) <= MAX_PREDICATE_HEAP_BYTES)
               .orElseThrow(() -> new MissingVersionException(List.of(sourceId))));
     }
     for (int index = 0; index < entry.getRecordCount(); index++) {
@@ -175,6 +181,12 @@ final class LogApplier {
     if (first.hasPredicate()) {
       commitRows();
     }
+  }
+
+  private static long estimateHeapBytes(Partition target, DeletePredicate predicate) {
+    return TabletPredicates.ofAllBuckets(target, predicate).estimateHeapBytes().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   private void commitRows() {

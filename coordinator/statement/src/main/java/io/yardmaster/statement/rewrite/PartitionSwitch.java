@@ -74,6 +74,11 @@ final class PartitionSwitch {
         return Duration.ZERO;
       }
       log.applyEntries(listSources(image), image, /* isUrgent= */ false);
+      if (!awaitPublication(services.awaitReadBarrier())) {
+        // A hold would only delay the loads of the table's other partitions.
+        progress.updateJob("Waiting for a commit to become visible");
+        return POLL_INTERVAL;
+      }
       if (round == MAX_ROUND_COUNT
           || services.getTransactions().getElapsedNanos(startNanos) < SHORT_ROUND.toNanos()) {
         return trySwitchInHold(progress.getTable(image).id()) ? Duration.ZERO : HOLD_INTERVAL;
@@ -108,11 +113,9 @@ final class PartitionSwitch {
 
   /** Returns false if something has changed since the last entries were applied. */
   private boolean trySwitch(MetadataImage image) {
-    List<Partition> unpublished =
-        listSources(image).stream()
-            .flatMap(source -> Stream.of(source, progress.getTarget(source.id(), image)))
-            .filter(partition -> !partition.isPublishedIn(image))
-            .toList();
+    if (!awaitPublication(image)) {
+      return false;
+    }
     Command.SwitchPartitions.Builder command =
         Command.SwitchPartitions.newBuilder()
             .setTableId(progress.getTable(image).id())
@@ -120,16 +123,6 @@ final class PartitionSwitch {
             .addAllCheckedTxnIds(checkedTxnIds);
     sourceIds.forEach(
         id -> command.putSourceVersions(id, progress.getState(id).getSourceVersion()));
-    CompletableFuture<?> publication =
-        services
-            .getCluster()
-            .metadata()
-            .awaitImage(
-                later -> unpublished.stream().allMatch(partition -> partition.isPublishedIn(later)),
-                HOLD_LEASE);
-    if (!Futures.await(publication.handle((_, failure) -> failure == null))) {
-      return false;
-    }
     try {
       progress.executeCommand(Command.newBuilder().setSwitchPartitions(command));
       return true;
@@ -139,6 +132,23 @@ final class PartitionSwitch {
       }
       return false;
     }
+  }
+
+  /** Returns false unless the commits in {@code image} become visible within a lease. */
+  private boolean awaitPublication(MetadataImage image) {
+    List<Partition> unpublished =
+        listSources(image).stream()
+            .flatMap(source -> Stream.of(source, progress.getTarget(source.id(), image)))
+            .filter(partition -> !partition.isPublishedIn(image))
+            .toList();
+    CompletableFuture<?> publication =
+        services
+            .getCluster()
+            .metadata()
+            .awaitImage(
+                later -> unpublished.stream().allMatch(partition -> partition.isPublishedIn(later)),
+                HOLD_LEASE);
+    return Futures.await(publication.handle((_, failure) -> failure == null));
   }
 
   private boolean isApplied(MetadataImage image) {

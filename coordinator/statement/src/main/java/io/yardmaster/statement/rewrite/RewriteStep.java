@@ -92,7 +92,7 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
       if (restartCount > MAX_RESTART_COUNT) {
         throw createError(
             ErrorCode.LIMIT_EXCEEDED,
-            "Partition '%s' was copied %d times, and each time a concurrent write could not be repeated. Check that the coordinators keep running and have space in query_spill_directory, and pause DELETE statements on a changed column",
+            "Partition '%s' was copied %d times, and each time a concurrent write could not be repeated. Check that the coordinators keep running and have space in query_spill_directory, and pause DELETE statements with long lists or on a changed column",
             image.getPartition(sourceId).definition().getName(),
             restartCount);
       }

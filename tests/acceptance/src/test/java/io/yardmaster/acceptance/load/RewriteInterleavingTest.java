@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -67,6 +68,23 @@ class RewriteInterleavingTest {
     return cases.stream();
   }
 
+  static Stream<Arguments> listCasesWithSwitchInLoad() {
+    return listCases()
+        .filter(
+            arguments ->
+                arguments.get()[1] == Position.BEFORE_LOAD
+                    && arguments.get()[2] != Position.AFTER_LOAD
+                    && arguments.get()[3].equals(COLUMNS));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCasesWithSwitchInLoad")
+  void loadOutlivesTheSwitch(LoadKind kind, Position start, Position end, String change)
+      throws IOException {
+    loadTakesEffectOnce(kind, start, end, change);
+  }
+
+  @Tag("long")
   @ParameterizedTest
   @MethodSource("listCases")
   void loadTakesEffectOnce(LoadKind kind, Position start, Position end, String change)

@@ -4,8 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,6 +179,75 @@ class RewriteTest {
     assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
     assertThat(database.executeSql("SELECT * FROM $db.t ORDER BY id"))
         .containsExactly("[1, x, 1]", "[2, y, 2]");
+  }
+
+  @Test
+  void widenedColumnsKeepTheirValues() {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, last_code INT REPLACE, total INT SUM) AGGREGATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2");
+    database.loadRows("t", "1,5,15");
+    database.loadRows("t", "3,7,5", "label:open", "two_phase_commit:true");
+    database.executeSql(
+        "ALTER TABLE $db.t MODIFY COLUMN last_code BIGINT REPLACE, MODIFY COLUMN total DECIMAL(30, 2) SUM");
+    database.loadRows("t", "2,5000000000,1.25");
+    table.rewrite("DISTRIBUTED BY HASH (id) BUCKETS 3");
+    table.rewrite("ADD COLUMN region INT KEY DEFAULT '1'");
+
+    database.commitLabel("open");
+
+    assertThat(database.executeSql("SELECT id, last_code, total FROM $db.t ORDER BY id"))
+        .containsExactly("[1, 5, 15.00]", "[2, 5000000000, 1.25]", "[3, 7, 5.00]");
+  }
+
+  @Test
+  void transactionOfSeveralTablesCommitsAfterTheSwitch() throws SQLException {
+    createTable("DUPLICATE", "");
+    database.executeSql("CREATE TABLE $db.other LIKE $db.t");
+    try (Connection connection = TestCluster.getShared().getClient(0).openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("USE " + database.getName());
+      statement.execute("BEGIN");
+      statement.execute("INSERT INTO t VALUES (1, 0, '012', 1)");
+      statement.execute("INSERT INTO other VALUES (1, 0, 'a', 1)");
+      table.rewrite("MODIFY COLUMN code INT");
+
+      statement.execute("COMMIT");
+    }
+
+    assertThat(selectCodes()).containsExactly("[12]");
+  }
+
+  @Test
+  void loadsBetweenTheStepsOfACopyTakeEffectOnce() {
+    createTable("DUPLICATE", "");
+    AtomicBoolean isLoading = new AtomicBoolean(true);
+    AtomicLong loadCount = new AtomicLong();
+    String lines =
+        IntStream.range(0, 100).mapToObj(id -> id + ",0,1,1\n").collect(Collectors.joining());
+    Runnable loader =
+        () -> {
+          while (isLoading.get()) {
+            database.loadRows("t", lines, "columns:id,day,code,amount");
+            loadCount.incrementAndGet();
+          }
+        };
+    List<CompletableFuture<Void>> loaders =
+        Stream.generate(() -> CompletableFuture.runAsync(loader, Thread::startVirtualThread))
+            .limit(3)
+            .toList();
+
+    try {
+      table.rewrite("DISTRIBUTED BY HASH (id) BUCKETS 16");
+      table.rewrite("MODIFY COLUMN code INT");
+      table.rewrite("DISTRIBUTED BY RANDOM BUCKETS 9");
+      table.rewrite("DISTRIBUTED BY HASH (id) BUCKETS 5");
+    } finally {
+      isLoading.set(false);
+    }
+
+    loaders.forEach(CompletableFuture::join);
+    assertThat(database.executeSql("SELECT DISTINCT count(*) FROM $db.t GROUP BY id"))
+        .containsExactly("[" + loadCount.get() + "]");
   }
 
   private void createTable(String keyModel, String properties) {

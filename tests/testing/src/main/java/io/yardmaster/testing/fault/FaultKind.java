@@ -26,7 +26,7 @@ public enum FaultKind {
   }
 
   /** The promises cover one such fault per tier at a time, so the next one waits for repair. */
-  boolean destroysData() {
+  public boolean destroysData() {
     return this == WIPE_DISK || this == ROLL_BACK_DISK || this == CORRUPT_DISK;
   }
 }
