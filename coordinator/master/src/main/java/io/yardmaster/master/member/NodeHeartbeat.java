@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.Epochs;
 import io.yardmaster.master.context.MasterContext;
@@ -97,9 +98,10 @@ final class NodeHeartbeat {
 
   /** The master of any other epoch may follow another journal, so it must be fenced first. */
   private boolean isFromThisJournal(long storedEpoch) {
-    MetadataImage image = masterContext.getImage();
-    return storedEpoch > image.cluster().getEpochOffset()
-        && Epochs.countForcedRecoveries(storedEpoch, image.epoch()) == 0;
+    ClusterState cluster = masterContext.getImage().cluster();
+    return storedEpoch > cluster.getEpochOffset()
+        && cluster.getSkippedIdsList().stream()
+            .allMatch(recovery -> storedEpoch >= recovery.getEpoch());
   }
 
   void sendHeartbeat() {
