@@ -112,3 +112,45 @@ longer, which S2 makes harmless, and `CREATE TABLE` waits for that second.
 traffic on 6 nodes (`--nodes 6 --tablets 3600 --buckets 8,4,1`, unlimited compaction), six kills stalled for 220, 301, 338, 185, 273
 and 328 ms, and two pauses for 993 and 919. Against that median of 287 the ratio is 1.1, and against the earlier 166 and 218 it is 1.6.
 What remains is the same for any cluster: noticing the fault, the election, and the epoch's journal write.
+
+## Publishing in the stored epoch
+
+On 1,008 real nodes with 20,000 loads a minute, a kill stalled loads for 1.9 s and a pause for 2.4 s, and the first heartbeats took 1.8 s. Spacing helps only while loads need few nodes.
+At this rate they need most nodes at once, so the master sent all first heartbeats at once. Each node then built a report, and 135 MB of them competed with the publishes for the nodes' cores and the master's link.
+
+| Option | Verdict |
+|---|---|
+| Refuse reports at first | A node has built and sent its report before the refusal, and repeats it after 5 s. |
+| Heartbeats in the order of the waiting loads | The last load still waits behind nearly all reports. |
+| Speak in the previous epoch of the image | Wrong for each node that the previous master had not reached. |
+| **Ask each node for its epoch, and publish in that one** | Chosen. No load waits for a new epoch, so the heartbeats can be spread widely. |
+
+The probe is a heartbeat that quotes no process. The node refuses it without touching its disk, and describes itself, which also shows that it is alive and how full it is. So placement waits at most a second, as before.
+
+Only publishes, compaction limits and aborts use the stored epoch. They follow from committed records and may arrive at any time (S2), so the node cannot tell them from the previous master's. An observation for repair needs
+the barrier of the new epoch (H5), so it, any other command, and any failure bring that node's heartbeat forward. A node that has restarted, or whose epoch precedes an adoption or a forced recovery, gets its heartbeat at once.
+
+The first version was worse for large loads, which the benchmark below cannot show. Writes carried the new epoch, and were repeated after `FUTURE_EPOCH`. That had happened about once for each node, and would now have doubled
+all write traffic for 9 s. `StoredEpochClient` remembers each node's epoch, so a failover costs one repeated write for each node and coordinator, plus those in flight, and none of them at the start.
+
+The costs: an idle node obeys the old master, and its death or restart goes unnoticed by the master, for up to 20 s instead of one. A gain besides: the periodic reports stay spread, where they came within a second of each minute.
+
+[`MasterBenchmark`](master-background-work.md#the-benchmark) times the slowest load after an election that takes no time. Its nodes are a model: replies queue behind reports on one link of 1 Gbit/s, and building a report costs nothing.
+
+| Slowest load in ms, three failovers each | 1,000,000 tablets | 3,000,000 tablets |
+|---|---|---|
+| ba6fa5e4 | 1,022; 893; 821 | 3,194; 2,765; 2,797 |
+| With replicas indexed by node | 818; 782; 783 | not run |
+| **And publishes in the stored epoch** | 628; 124; 111, and in a second run 223; 40; 68 | 198; 63; 40 |
+
+The first failover of each run has cold code, because the benchmark does not call `MasterWarmUp`. That now includes a second term, with probes; its gain is not measured.
+
+With real processes, 60 nodes and three coordinators shared 12 cores of a busy machine, with 120,000 tablets and 4,000 loads a minute. No answer was wrong. The longest stall in ms:
+
+| | Killed | Paused |
+|---|---|---|
+| ba6fa5e4 | 730, 556, 311, 398 | 1,123; 1,027 |
+| With the stored epoch | 548, 211, 408, 265 | 949; 994 |
+
+At this size the difference is within the spread, and the first kill still missed G28's 0.5 s. After a pause, the slowest load took 1.5 to 1.9 s in both builds, although the others went on; we did not find out why.
+**No real cluster of 1,000 nodes has run this yet.**

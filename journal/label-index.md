@@ -27,3 +27,21 @@ A value has more than one version only when a label is reused after an aborted p
 
 The index has no write-ahead log. The Raft log already is one, so a restart restores the last checkpoint by hard links and
 replays.
+
+## Bytes for each label
+
+At 20,000 loads a minute, a year has 10.5 billion labels. `LabelSizeBenchmark` replays a million loads with random UUIDs as labels, and measures the checkpoint, which includes the transactions' records. One run each, on a shared machine:
+
+| Option | One label in a transaction | Four | µs to find a label |
+|---|---|---|---|
+| LZ4, blocks of 4 KiB | 168.5 | 93.3 | 17, 16 |
+| Zstandard, 4 KiB | 124.5 | 72.3 | 17, 18 |
+| **Zstandard, 16 KiB** | 117.3 | 68.0 | 17, 15 |
+| Zstandard, 64 KiB | 116.9 | 67.8 | 18, 16 |
+| 16 KiB, and no copy of the label in its own value | 112.3 | not run | 13 |
+| And none in the transaction's record | 83.4 | not run | 14 |
+
+We had expected the copy in the value to be a quarter of the size, but the compressor already finds it in the key. Five bytes do not justify a second format. The copy in the transaction's record is what listings show for a transaction id, so it stays.
+The chosen row changes no format, because each table file names its compression, and old files shrink as they are compacted. The jars of release 0.3.0 verified and read a checkpoint of 100,000 keys that was written with these options.
+
+A year then takes 0.7 to 1.2 TB instead of 1.0 to 1.8. A UUID and an attempt id alone are 23 random bytes, so no encoding gains more than another factor of two or three. The look-ups hit the block cache; those in an index far larger than it are not measured.

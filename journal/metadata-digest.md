@@ -35,3 +35,11 @@ CPU time on a shared 8-core VM, three rounds each:
 | One digest at 1,000,000 tablets | 545 to 622 ms |
 | Building and replaying a load's two entries, at level 1 | 12.9 to 14.4 µs |
 | The same at level 2, with the label sum and the update time | 14.2 to 15.9 µs |
+
+## Following changes
+
+At 3 million tablets a digest took 3.4 to 5.1 s of CPU and allocated 4.2 GB, every 30 s and on every coordinator. The option that was rejected above needs no help from replay once
+[two images can be compared](master-background-work.md#finding-what-has-changed): `ImageHasher` keeps the sum of one hash for each table and partition, and replaces the terms of those that differ.
+The terms are still the snapshot's encoding, and the rest of the image is hashed whole. At 20,000 loads a minute into 3,000 tables, the digest went from 0.17 cores to under 0.004. A process's first digest still takes 3.7 s.
+
+The value differs from the earlier one, so it starts at level 4. The sum also no longer reads objects that have not changed, so it detects diverging replay, but not memory that is corrupted later.

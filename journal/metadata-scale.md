@@ -13,7 +13,6 @@ collector's. Elapsed times were up to 12 times longer. Shared caches inflate CPU
 bin/yardmaster --help && bin/mvn -pl :master -am test-compile
 run() { java -XX:+UseCompactObjectHeaders -Xmx1g -cp 'coordinator/master/target/test-classes:distribution/target/lib/*' "$@"; }
 run io.yardmaster.master.scale.ImageBenchmark scratch/image TARGET false
-run io.yardmaster.master.repair.ReportBenchmark scratch/reports TARGET 4 false
 run io.yardmaster.master.scale.LabelIndexBenchmark scratch/labels 50000000   # writes 2.9 GB in 3.5 minutes of CPU
 run io.yardmaster.master.scale.LabelIndexBenchmark scratch/labels            # measures
 ```
@@ -30,6 +29,8 @@ The tables have the benchmark's partitions and buckets, three replicas, and no c
 That is a quarter of the goal. The layouts account for 72 MB, and the partitions for the rest.
 
 ## Reports
+
+This design and its `ReportBenchmark` were [replaced](master-background-work.md#reports) at 3 million tablets.
 
 Milliseconds of CPU per 10,000 replicas, in four rounds of 300 reports. *Grouped* is the default placement, in which four
 buckets share their nodes. *Random* places each tablet alone, as an adopted cluster may have.

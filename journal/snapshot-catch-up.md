@@ -24,3 +24,15 @@ The copy's timeout was 1 h, which at 118 GB demands 33 MB/s, and a timeout resta
 ## Result
 
 `ReplicationTest` holds a copy for four snapshot intervals: 2 copies before, 1 after. The throttled run above was not repeated.
+
+## After a failover
+
+A copy still starts again under a new master ([RC16](bugs/rc16.md)). Each member flushes and compacts its label index by itself, so two members share no file unless one has just copied the other's. None of these is built:
+
+| Option | What it needs |
+|---|---|
+| Finish the copy from the old master | That master must be alive, and keep the snapshot. It does nothing after a kill. |
+| Send the values that were written after the member's own snapshot | Values carry their journal index, but finding them reads the whole index, and deletions leave no trace. It does nothing for an empty member. |
+| Seal labels into immutable files at journaled indexes, and identify a file by its index range | The real fix. Look-ups need a filter for each file, so the files must also be merged by a journaled rule, and label purges must rewrite them. |
+
+[Smaller labels](label-index.md#bytes-for-each-label) shorten each copy by 30%.

@@ -1,11 +1,10 @@
 package io.yardmaster.master.member;
 
-import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.cluster.proto.NodeStatus;
-import io.yardmaster.common.Epochs;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RegisterNode;
 import io.yardmaster.metadata.proto.StorageNode;
