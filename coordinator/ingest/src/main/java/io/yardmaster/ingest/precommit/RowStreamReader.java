@@ -7,7 +7,6 @@ import io.yardmaster.ingest.proto.TakeStreamReply;
 import io.yardmaster.ingest.proto.TakeStreamRequest;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.SharedRedoLogs;
-import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
@@ -111,17 +110,11 @@ final class RowStreamReader {
 
   /** Returns the empty string if no peer has the stream. */
   private CompletableFuture<ByteString> takeFromPeer(LoggedRows rows) {
-    long redoLogTxnId = rows.getExtents(0).getRedoLogTxnId();
     List<String> peerAddresses = context.cluster().listLivePeerAddresses();
     Optional<String> writerAddress =
-        context.getImage().idBlocks().values().stream()
-            .filter(
-                block ->
-                    block.getFirstTxnId() <= redoLogTxnId && redoLogTxnId < block.getEndTxnId())
-            .map(IdBlock::getCoordinatorAddress)
+        SharedRedoLogs.findWriterAddress(context.getImage(), rows)
             .filter(peerAddresses::contains)
-            .filter(context.cluster().peerHealth()::checkHealth)
-            .findAny();
+            .filter(context.cluster().peerHealth()::checkHealth);
     if (writerAddress.isEmpty() || SharedRedoLogs.sumBytes(rows) > MAX_PEER_STREAM_BYTES) {
       return CompletableFuture.completedFuture(ByteString.EMPTY);
     }
