@@ -1,6 +1,5 @@
 package io.yardmaster.metadata;
 
-import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
@@ -34,15 +33,6 @@ public final class SharedRedoLogs {
   public static Optional<Partition> findPartition(MetadataImage image, LoggedRows.Extent extent) {
     return findRedoLog(image.cluster(), extent)
         .map(redoLog -> image.partitions().get(redoLog.getPartitionId()));
-  }
-
-  /** Returns the coordinator that wrote the first extent, unless it has restarted since. */
-  public static Optional<String> findWriterAddress(MetadataImage image, LoggedRows rows) {
-    long txnId = rows.getExtents(0).getRedoLogTxnId();
-    return image.idBlocks().values().stream()
-        .filter(block -> block.getFirstTxnId() <= txnId && txnId < block.getEndTxnId())
-        .map(IdBlock::getCoordinatorAddress)
-        .findAny();
   }
 
   /** Returns whether {@code rows} has extents, and each of them is in a visible version. */

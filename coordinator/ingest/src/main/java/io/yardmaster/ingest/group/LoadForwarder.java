@@ -1,8 +1,5 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.cluster.ClusterContext;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
@@ -67,9 +64,9 @@ public final class LoadForwarder implements LoadCommitter {
 
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
-    // A second phase whose rows are logged is forwarded without them.
-    long rowBytes = load.getPartitionIds().isEmpty() ? 0 : load.rows().byteCount();
-    String owner = findOwner(load);
+    long rowBytes = load.rows().byteCount();
+    String owner =
+        context.cluster().ownership().routeLoad(load.schema().tableId(), rowBytes, maxGroupBytes);
     if (owner == null || rowBytes > MAX_FORWARDED_BYTES) {
       return localCommitter.commitLoad(load);
     }
@@ -88,25 +85,6 @@ public final class LoadForwarder implements LoadCommitter {
         .thenApply(
             result -> result.withRemainder(LoadPhase.FORWARD, context.getElapsedNanos(startNanos)))
         .exceptionallyCompose(thrown -> recoverForward(load, YardmasterException.from(thrown)));
-  }
-
-  /** Returns null for this coordinator. */
-  private @Nullable String findOwner(BufferedLoad load) {
-    ClusterContext cluster = context.cluster();
-    if (load.isSecondPhase()) {
-      List<String> peerAddresses = cluster.listLivePeerAddresses();
-      String writer =
-          CheckpointRouting.findWriterAddress(load, context.getImage(), peerAddresses.size() + 1)
-              .orElse(null);
-      if (writer != null) {
-        return peerAddresses.contains(writer) && cluster.peerHealth().checkHealth(writer)
-            ? writer
-            : null;
-      }
-    }
-    return cluster
-        .ownership()
-        .routeLoad(load.schema().tableId(), load.rows().byteCount(), maxGroupBytes);
   }
 
   private CompletableFuture<LoadResult> recoverForward(

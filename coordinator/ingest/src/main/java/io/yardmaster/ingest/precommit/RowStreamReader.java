@@ -7,6 +7,7 @@ import io.yardmaster.ingest.proto.TakeStreamReply;
 import io.yardmaster.ingest.proto.TakeStreamRequest;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.SharedRedoLogs;
+import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
@@ -110,11 +111,17 @@ final class RowStreamReader {
 
   /** Returns the empty string if no peer has the stream. */
   private CompletableFuture<ByteString> takeFromPeer(LoggedRows rows) {
+    long redoLogTxnId = rows.getExtents(0).getRedoLogTxnId();
     List<String> peerAddresses = context.cluster().listLivePeerAddresses();
     Optional<String> writerAddress =
-        SharedRedoLogs.findWriterAddress(context.getImage(), rows)
+        context.getImage().idBlocks().values().stream()
+            .filter(
+                block ->
+                    block.getFirstTxnId() <= redoLogTxnId && redoLogTxnId < block.getEndTxnId())
+            .map(IdBlock::getCoordinatorAddress)
             .filter(peerAddresses::contains)
-            .filter(context.cluster().peerHealth()::checkHealth);
+            .filter(context.cluster().peerHealth()::checkHealth)
+            .findAny();
     if (writerAddress.isEmpty() || SharedRedoLogs.sumBytes(rows) > MAX_PEER_STREAM_BYTES) {
       return CompletableFuture.completedFuture(ByteString.EMPTY);
     }
