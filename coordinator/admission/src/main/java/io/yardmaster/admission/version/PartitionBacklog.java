@@ -20,6 +20,7 @@ final class PartitionBacklog {
   private static final double MAX_UNGROUPED_SHARE = 0.75;
 
   long groupStartNanos;
+  long secondPhaseStartNanos;
   long ungroupedStartNanos;
 
   /** The admitted ungrouped writes that no sample includes yet. */
@@ -34,6 +35,7 @@ final class PartitionBacklog {
   /** {@code idleSinceNanos} stands in for the start of the previous version. */
   PartitionBacklog(int rowsetLimit, long idleSinceNanos, long nowNanos) {
     groupStartNanos = idleSinceNanos;
+    secondPhaseStartNanos = idleSinceNanos;
     ungroupedStartNanos = idleSinceNanos;
     sampleNanos = nowNanos;
     freeRowsetCount = MAX_UNGROUPED_SHARE * rowsetLimit;

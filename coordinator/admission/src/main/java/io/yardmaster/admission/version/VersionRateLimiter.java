@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Tells one coordinator's transactions when they may write. Confined to {@code loop}. */
 public final class VersionRateLimiter {
@@ -46,6 +47,36 @@ public final class VersionRateLimiter {
 
   /** Returns the delay of a group whose first load arrived at {@code arrivalNanos}. */
   public VersionDelay getGroupDelay(Collection<Long> partitionIds, long arrivalNanos) {
+    return computeDelay(
+        partitionIds, arrivalNanos, partition -> arrivalNanos - partition.groupStartNanos);
+  }
+
+  /**
+   * Like {@link #getGroupDelay}, for second phases. Only others of their kind can join them, so a
+   * complete checkpoint would save no version by waiting, however busy its partitions are.
+   *
+   * @param expectsLoads whether further pre-commits of the table are open
+   */
+  public VersionDelay getSecondPhaseDelay(
+      Collection<Long> partitionIds, long arrivalNanos, boolean expectsLoads) {
+    return computeDelay(
+        partitionIds,
+        arrivalNanos,
+        partition -> {
+          long idleNanos = arrivalNanos - partition.secondPhaseStartNanos;
+          if (expectsLoads) {
+            return 0;
+          }
+          // A load that the previous group has left behind is part of the same checkpoint.
+          return idleNanos <= 0 ? Long.MAX_VALUE : idleNanos;
+        });
+  }
+
+  /** {@code getIdleNanos} returns for how long a partition had no load that could have joined. */
+  private VersionDelay computeDelay(
+      Collection<Long> partitionIds,
+      long arrivalNanos,
+      ToLongFunction<PartitionBacklog> getIdleNanos) {
     VersionDelay delay = VersionDelay.createNone(arrivalNanos);
     // Counting from the arrival saves versions, and does not lengthen the longest wait.
     VersionDelay sharedDelay =
@@ -59,7 +90,7 @@ public final class VersionRateLimiter {
       if (intervalNanos > 0) {
         delay = delay.extendTo(REPLICA_BACKLOG, partition.groupStartNanos + intervalNanos);
       }
-      if (arrivalNanos - partition.groupStartNanos
+      if (getIdleNanos.applyAsLong(partition)
           < IDLE_DELAY_COUNT * sharedDelay.getNanosAfter(arrivalNanos)) {
         delay = delay.extendTo(sharedDelay.reason(), sharedDelay.endNanos());
       }
@@ -69,6 +100,11 @@ public final class VersionRateLimiter {
 
   public void recordGroupStart(Collection<Long> partitionIds) {
     partitionIds.forEach(id -> trackPartition(id).groupStartNanos = loop.nanoTime());
+  }
+
+  /** Call it in addition to {@link #recordGroupStart}. */
+  public void recordSecondPhaseStart(Collection<Long> partitionIds) {
+    partitionIds.forEach(id -> trackPartition(id).secondPhaseStartNanos = loop.nanoTime());
   }
 
   /** Records that the group that started at {@code startNanos} has become visible. */

@@ -113,7 +113,14 @@ public final class GroupCommitter implements LoadCommitter {
     ActiveLabel active = new ActiveLabel(load.label().getAttemptId(), result);
     activeLabels.put(label, active);
     result.whenComplete((_, _) -> activeLabels.remove(label, active));
-    queue.addLoad(new QueuedLoad(load, partitionIds, result, nextSequenceNumber++, nowNanos, 0));
+    QueuedLoad queued =
+        new QueuedLoad(load, partitionIds, result, nextSequenceNumber++, nowNanos, 0);
+    if (load.isSecondPhase()) {
+      queue
+          .getExpectedCommits()
+          .recordArrival(queued, context.getImage(), activeLabels::containsKey);
+    }
+    queue.addLoad(queued);
     startDueGroups(tableId);
     return result;
   }
@@ -127,11 +134,7 @@ public final class GroupCommitter implements LoadCommitter {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
       // The rate limiter's delay alone must not make a load with a short timeout fail.
       long maxDelayNanos = (group.getFirstLoad().load().deadlineNanos() - arrivalNanos) / 2;
-      VersionDelay delay =
-          context
-              .limiter()
-              .getGroupDelay(group.getPartitionIds(), arrivalNanos)
-              .limitTo(arrivalNanos + maxDelayNanos);
+      VersionDelay delay = getVersionDelay(queue, group).limitTo(arrivalNanos + maxDelayNanos);
       long remainingNanos =
           Longs.max(
               delay.getNanosAfter(nowNanos),
@@ -150,9 +153,22 @@ public final class GroupCommitter implements LoadCommitter {
     }
   }
 
+  private VersionDelay getVersionDelay(TableQueue queue, LoadGroup group) {
+    long arrivalNanos = group.getFirstLoad().arrivalNanos();
+    return group.isSecondPhase()
+        ? context
+            .limiter()
+            .getSecondPhaseDelay(
+                group.getPartitionIds(), arrivalNanos, queue.getExpectedCommits().mayJoin(group))
+        : context.limiter().getGroupDelay(group.getPartitionIds(), arrivalNanos);
+  }
+
   private void startGroup(RunningGroup running, VersionDelay delay) {
     LoadGroup group = running.getGroup();
     context.limiter().recordGroupStart(group.getPartitionIds());
+    if (group.isSecondPhase()) {
+      context.limiter().recordSecondPhaseStart(group.getPartitionIds());
+    }
     if (!running.getPredecessorsFinished().isDone()) {
       overlappingGroups.increment();
     }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * The groups of one table. A partition's groups start and commit in order, and the loads that
  * arrive meanwhile form the next group. If writes are slow, those of several groups overlap. Only a
- * load that has seen concurrent arrivals makes a group wait for more.
+ * load that has seen concurrent arrivals, or {@link ExpectedCommits}, make a group wait for more.
  */
 final class TableQueue {
   /** Longer than the gaps between the loads that a client sends at once. */
@@ -28,12 +28,13 @@ final class TableQueue {
   private static final long MAX_LINGER_NANOS = Duration.ofMillis(8).toNanos();
 
   /** A replica merges 16 rowsets a second, so overlapping writes never start more often. */
-  private static final long OVERLAP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos() / 16;
+  static final long OVERLAP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos() / 16;
 
   /** Per partition. At that interval, it hides writes of up to 250 ms. */
   private static final int MAX_RUNNING_GROUP_COUNT = 4;
 
   private final GroupWindow window;
+  private final ExpectedCommits expectedCommits = new ExpectedCommits();
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
   private final List<RunningGroup> runningGroups = new ArrayList<>();
   private long lastArrivalNanos;
@@ -41,6 +42,10 @@ final class TableQueue {
 
   TableQueue(long maxGroupBytes) {
     window = new GroupWindow(maxGroupBytes);
+  }
+
+  ExpectedCommits getExpectedCommits() {
+    return expectedCommits;
   }
 
   /** Joins, and so merges, the waiting groups that accept the load. */
@@ -109,6 +114,9 @@ final class TableQueue {
 
   /** Returns how much longer {@code group} waits for loads that were sent with its own. */
   long getLingerNanos(LoadGroup group, long nowNanos) {
+    if (group.isSecondPhase()) {
+      return expectedCommits.getLingerNanos(group, nowNanos);
+    }
     return expectsArrivals
         ? Math.min(
             lastArrivalNanos + ARRIVAL_GAP_NANOS - nowNanos,
@@ -126,6 +134,9 @@ final class TableQueue {
 
   RunningGroup startGroup(LoadGroup group, long nowNanos) {
     waitingGroups.remove(group);
+    if (group.isSecondPhase() && waitingGroups.stream().noneMatch(LoadGroup::isSecondPhase)) {
+      expectedCommits.clear();
+    }
     RunningGroup running = new RunningGroup(group, nowNanos, listPredecessors(group));
     runningGroups.add(running);
     return running;

@@ -39,6 +39,30 @@ class JournaledPrecommitTest extends ScriptedFixture {
   }
 
   @Test
+  void commitsOfOneCheckpointTakeOneVersion() {
+    List<Long> txnIds = Stream.generate(this::precommitRow).limit(10).toList();
+    long firstVersion = getPartition().visibleVersion();
+
+    for (long txnId : txnIds) {
+      startCommit(txnId);
+      scheduler.runFor(Duration.ofMillis(3));
+    }
+
+    assertRowCount(11);
+    assertThat(getPartition().visibleVersion()).isEqualTo(firstVersion + 1);
+  }
+
+  @Test
+  void openPrecommitDelaysAnotherCommitOnlyBriefly() {
+    precommitRow();
+    CompletableFuture<TwoPhaseCommit.Result> commit = startCommit(precommitRow());
+
+    scheduler.runFor(Duration.ofMillis(200));
+
+    assertThat(commit).isCompletedWithValueMatching(TwoPhaseCommit.Result::success);
+  }
+
+  @Test
   void survivesReplacementOfEveryDisk() {
     long txnId = precommitRow();
     for (NodeHost node : voters) {
