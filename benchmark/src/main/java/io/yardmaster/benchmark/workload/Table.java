@@ -57,11 +57,16 @@ public record Table(
             .collect(Collectors.joining());
   }
 
-  /** Returns statements that change no answer, and together leave the database as it was. */
+  /** Returns statements that change no answer, and can be repeated. Only the widening lasts. */
   public List<String> formatSchemaChanges(String database) {
     return """
         ALTER TABLE %1$s ADD COLUMN note INT %2$s DEFAULT '0'
+        ALTER TABLE %1$s MODIFY COLUMN parcel_count LARGEINT %4$s NOT NULL
+        ALTER TABLE %1$s MODIFY COLUMN note INT %2$s AFTER status
+        ALTER TABLE %1$s MODIFY DISTRIBUTION DISTRIBUTED BY HASH (shipment_id) BUCKETS 2
         ALTER TABLE %1$s ADD PARTITION tomorrow VALUES LESS THAN ('%3$s')
+        ALTER TABLE %1$s MODIFY DISTRIBUTION DISTRIBUTED BY HASH (shipment_id) BUCKETS %5$d
+        ALTER TABLE %1$s MODIFY PARTITION tomorrow SET ('replication_num' = '1')
         CREATE TABLE %1$s_copy LIKE %1$s
         ALTER TABLE %1$s DROP COLUMN note
         ALTER TABLE %1$s DROP PARTITION tomorrow FORCE
@@ -70,7 +75,9 @@ public record Table(
         .formatted(
             database + "." + name,
             keyModel == KeyModel.AGGREGATE ? "MAX" : "",
-            Freight.formatDate(-2))
+            Freight.formatDate(-2),
+ keyModel == KeyModel.AGGREGATE ? "SUM" : "",
+ bucketCount)
         .lines()
         .toList();
   }

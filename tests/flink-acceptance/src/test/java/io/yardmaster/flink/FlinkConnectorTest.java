@@ -1,5 +1,7 @@
 package io.yardmaster.flink;
 
+import org.apache.doris.flink.catalog.doris.FieldSchema;
+import org.apache.doris.flink.sink.schema.SchemaChangeManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
@@ -203,6 +205,40 @@ class FlinkConnectorTest {
     assertThat(client.executeSql("SELECT id, volume, weight FROM flink.cdc ORDER BY id"))
         .map(row -> row.values().toString())
         .containsExactly("[1, 10, NULL]", "[2, 20, 7]", "[3, 30, 8]");
+  }
+
+  /** The load that is open at the change has read the old type, so the job restarts once. */
+  @Test
+  void followsAColumnThatCdcWidens() throws Exception {
+    CoordinatorClient client = cluster.getClient(0);
+    client.executeSql(
+        "CREATE TABLE flink.widened (id INT, v INT DEFAULT '0') UNIQUE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    client.executeSql("INSERT INTO flink.widened VALUES (0, -1)");
+    DorisOptions options = createOptions("widened");
+    StreamExecutionEnvironment environment =
+        createEnvironment(
+            Map.of(
+                "execution.checkpointing.interval", "1000d",
+                "restart-strategy.type", "fixed-delay",
+                "restart-strategy.fixed-delay.attempts", "1"));
+    environment
+        .fromData("{\"id\":1,\"v\":10}", "ALTER", "{\"id\":2,\"v\":5000000000}")
+        .map(FlinkConnectorTest::delayAlter)
+        .filter(event -> !event.equals("ALTER") || !widenColumn(options))
+        .sinkTo(
+            createSink("widened", Map.of("format", "json", "read_json_by_line", "true"), new SimpleStringSerializer()));
+
+    environment.execute("widened");
+
+    assertThat(client.executeSql("SELECT id, v FROM flink.widened ORDER BY id"))
+        .map(row -> row.values().toString())
+        .containsExactly("[0, -1]", "[1, 10]", "[2, 5000000000]");
+  }
+
+  /** Makes the connector's call for a type change, which has no default and no comment. */
+  private static boolean widenColumn(DorisOptions options) throws Exception {
+    return new SchemaChangeManager(options)
+        .modifyColumnDataType("flink", "widened", new FieldSchema("v", "BIGINT", /* comment= */ null));
   }
 
   /** The sink opens its load on another thread. */

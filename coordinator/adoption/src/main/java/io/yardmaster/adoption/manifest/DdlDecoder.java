@@ -1,5 +1,8 @@
 package io.yardmaster.adoption.manifest;
 
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
+import com.google.protobuf.TextFormat;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
@@ -203,17 +206,32 @@ final class DdlDecoder {
     return table.build();
   }
 
-  private static void restoreLineage(TableDefinition.Builder table, String name, String encoded) {
+  private static void restoreLineage(TableDefinition.Builder table, String name, String text) {
     ColumnDefinition.Builder column = table.getColumnsBuilder(Tables.getColumnIndex(table, name));
     try {
-      ColumnLineage lineage = ColumnLineage.parseFrom(Base64.getDecoder().decode(encoded));
-      column.setColumn(StoredColumns.withLineage(column.getColumn(), lineage));
-    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      column.setColumn(StoredColumns.withLineage(column.getColumn(), TextFormat.parse(text, ColumnLineage.class)));
+    } catch (TextFormat.ParseException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
-          "column_lineages has an invalid value for column '%s'".formatted(name),
+          "column_lineages of column '%s' is invalid: %s".formatted(name, e.getMessage()),
           e);
     }
+    List<Integer> ids =
+        table.getColumnsList().stream()
+            .flatMap(other -> StoredColumns.listStoredColumns(other.getColumn()).stream())
+            .map(Column::getColumnId)
+            .toList();
+    checkValid(
+        Set.copyOf(ids).size() == ids.size()
+            && ids.stream().allMatch(id -> id >= 0 && id < table.getNextColumnId()),
+        "column_lineages of column '%s' repeats an id, or has one outside 0 to next_column_id=%d",
+        name,
+        table.getNextColumnId());
+    checkValid(
+        StoredColumns.findMarker(column.getColumn()).isEmpty()
+            == (column.getColumn().getAggregation() == Aggregation.SUM),
+        "column_lineages of column '%s' needs a marker_column_id, unless it is a SUM column",
+        name);
   }
 
   private static Int2IntMap mapColumnIds(TableDefinition definition, TableLine line) {

@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import com.google.protobuf.TextFormat;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
@@ -141,8 +142,7 @@ record ManifestEncoder(MetadataImage image) {
       if (StoredColumns.isWidened(column.getColumn())) {
         lineages.put(
             column.getName(),
-            Base64.getEncoder()
-                .encodeToString(StoredColumns.getLineage(column.getColumn()).toByteArray()));
+            TextFormat.printer().emittingSingleLine(true).printToString(StoredColumns.getLineage(column.getColumn())).strip());
       }
       columnIds.put(column.getName(), column.getColumn().getColumnId());
       if (column.getFormerNamesCount() > 0 && hasLevel3Fields()) {

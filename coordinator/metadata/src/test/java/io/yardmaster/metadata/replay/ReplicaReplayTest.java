@@ -1,5 +1,9 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import io.yardmaster.metadata.MetadataImage;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.metadata.Partition;
@@ -143,6 +147,52 @@ class ReplicaReplayTest extends ReplayTestBase {
     registerNode(1, "store1", "third");
 
     assertThat(applyChange(newChange(1, 1, 1).setPromoteReplicaId(getReplica(1).id()))).isFalse();
+  }
+
+  @Test
+  void higherFactorBoundsMajoritiesOnlyOnceTheVotersExist() {
+    assertThat(setReplicationFactor(1)).isEmpty();
+    applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(3).id()));
+    applyChange(newChange(1, 1).setRemoveReplicaId(getReplica(2).id()));
+
+    setReplicationFactor(3);
+    assertThat(getPartition("p10").layout().getMajority(0)).isEqualTo(1);
+    assertThat(ImageDecoder.parseImage(MetadataImage.EMPTY, ImageEncoder.serializeImage(image)))
+        .isEqualTo(image);
+
+    applyChange(newChange().setAddNodeId(2));
+    applyChange(newChange(1, 1).setPromoteReplicaId(getReplica(2).id()));
+    applyChange(newChange().setQuarantineReplicaId(getReplica(2).id()));
+    assertThat(commit(newCommit("a", 1)).getAbortCause()).isEqualTo(AbortCause.NO_REPLICA_MAJORITY);
+  }
+
+  @Test
+  void lowerFactorKeepsTheMajorityOfTheVotersAndTheCopiesOfAPrecommit() {
+    commit(newCommit("staged", 1, 2).setPrecommitTimeoutMillis(1_000));
+
+    setReplicationFactor(1);
+
+    assertThat(commit(newCommit("a", 1)).getAbortCause()).isEqualTo(AbortCause.NO_REPLICA_MAJORITY);
+    assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(2).id()))).isFalse();
+    assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(3).id()))).isTrue();
+    assertThat(applyChange(newChange(1, 1).setRemoveReplicaId(getReplica(2).id()))).isTrue();
+  }
+
+  @Test
+  void refusesAFactorAboveTheNodeCount() {
+    assertThat(setReplicationFactor(5)).contains("replication_num=5", "4 backends");
+  }
+
+  @CanIgnoreReturnValue
+  private String setReplicationFactor(int factor) {
+    return execute(
+            Command.newBuilder()
+                .setSetReplicationFactor(
+                    Command.SetReplicationFactor.newBuilder()
+                        .setTableId(tableId)
+                        .addPartitionNames("p10")
+                        .setReplicationFactor(factor)))
+        .getErrorMessage();
   }
 
   private Replica getReplica(long nodeId) {

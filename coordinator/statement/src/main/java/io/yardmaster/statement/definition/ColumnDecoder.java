@@ -53,6 +53,28 @@ final class ColumnDecoder {
     return column.build();
   }
 
+  /** Flink CDC omits the DEFAULT clause from its type changes, and a default cannot be removed. */
+  static void inheritDefault(
+      ColumnDefinitionContext syntax, ColumnDefinition current, ColumnDefinition.Builder modified) {
+    if (syntax.columnAttribute().stream().anyMatch(DefaultAttributeContext.class::isInstance)) {
+      return;
+    }
+    DataType from = current.getColumn().getType();
+    DataType to = modified.getColumn().getType();
+    Literal literal = current.getColumn().getDefaultValue();
+    if (current.getDefaultCurrentTimestamp()) {
+      modified.setDefaultCurrentTimestamp(from.equals(to));
+    } else if (current.getColumn().hasDefaultValue()) {
+      modified
+          .getColumnBuilder()
+          .setDefaultValue(
+              from.equals(Types.FLOAT) && to.equals(Types.DOUBLE)
+                  ? literal
+                  : ColumnTypes.parseLiteral(
+                      ColumnTypes.formatLiteral(literal, current), modified, DefinitionOrigin.STORED));
+    }
+  }
+
   private static Aggregation decodeAggregation(@Nullable Token keyword) {
     if (keyword == null) {
       return Aggregation.NO_AGGREGATION;

@@ -300,6 +300,7 @@ public final class DefinitionEditor {
       throw createUnsupportedError("Making value column '%s' a key".formatted(current.getName()));
     }
     modified.getColumnBuilder().setColumnId(current.getColumn().getColumnId());
+    ColumnDecoder.inheritDefault(syntax.columnDefinition(), current, modified);
     if (modified.getDefaultCurrentTimestamp() && Tables.hasAddedTime(current)) {
       modified.getColumnBuilder().setDefaultValue(current.getColumn().getDefaultValue());
     }

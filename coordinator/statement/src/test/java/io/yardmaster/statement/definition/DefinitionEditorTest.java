@@ -28,6 +28,7 @@ class DefinitionEditorTest {
           MODIFY COLUMN s VARCHAR(7)           | true  | a b s n t
           MODIFY COLUMN s VARCHAR(9) NOT NULL  | true  | a b s n t
           MODIFY COLUMN s JSON                 | true  | a b s n t
+          MODIFY COLUMN t DATETIME(3)          | false | a b s n t
           MODIFY COLUMN n BIGINT               | false | a b s n t
           MODIFY COLUMN n DECIMAL(12, 2)       | false | a b s n t
           MODIFY COLUMN n DOUBLE               | false | a b s n t
