@@ -98,6 +98,7 @@ class ManifestRoundTripTest {
           "PartitionWrite.sum_bound",
           "PartitionWrite.deletes_keys",
           "PartitionWrite.keys_read_index",
+          "UnfinishedTransaction.unmarked_columns",
           // An export cancels an unfinished rewrite. RewriteRecoveryTest has the former ids.
           "TableEntry.rewrite",
           "Rewrite.job_id",

@@ -317,7 +317,24 @@ final class MetadataGenerator {
                 .getAlterTableBuilder()
                 .setTableId(table.id())
                 .setExpectedDefinition(table.definition())
-                .setDefinition(indexFirstColumn(editor.getDefinition())));
+                .setDefinition(changeStorage(indexFirstColumn(editor.getDefinition()))));
+  }
+
+  /** Widens the BIGINT or INT column n, and changes the defaults of new partitions. */
+  private TableDefinition changeStorage(TableDefinition table) {
+    DefinitionEditor editor = new DefinitionEditor(table, parser, Instant.EPOCH.atZone(ZoneOffset.UTC));
+    String change = "MODIFY COLUMN n LARGEINT" + (table.getKeyModel() == KeyModel.AGGREGATE ? " SUM" : "");
+    try {
+      editor.applyChange(parseStatement("ALTER TABLE t " + change).alterTableStatement().definitionChange(0));
+    } catch (YardmasterException _) {
+      return table; // It was renamed, or has another aggregation.
+    }
+    if (editor.findRewrite(table).isPresent()) {
+      return table;
+    }
+    TableDefinition.Builder changed = editor.getDefinition().toBuilder().setReplicationFactor(2);
+    changed.getDistributionBuilder().setIsAutomatic(true).setBucketCount(10);
+    return changed.build();
   }
 
   private void addTemporaryPartition(Table table) {

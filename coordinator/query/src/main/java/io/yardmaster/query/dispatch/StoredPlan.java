@@ -112,13 +112,14 @@ record StoredPlan(Plan plan, BitSet addedIndexes) {
       DataType type = written.type();
       Expr earlier = value.type().equals(type) ? value : createCall("cast", type, value);
       if (marker.isPresent()) {
-        Expr isWritten =
+        // A node copies no values if all rows of a batch take the last branch, as recent rows do.
+        Expr isEarlier =
             createCall(
-                "equal",
+                "less",
                 Types.BOOLEAN,
                 referenceColumn(marker.get(), stored),
                 new Expr.Constant(Types.TINYINT, (long) generation));
-        value = createCall("if", type, isWritten, written, earlier);
+        value = createCall("if", type, isEarlier, earlier, written);
       } else {
         value =
             createCall(
