@@ -76,8 +76,8 @@ public record Table(
             database + "." + name,
             keyModel == KeyModel.AGGREGATE ? "MAX" : "",
             Freight.formatDate(-2),
- keyModel == KeyModel.AGGREGATE ? "SUM" : "",
- bucketCount)
+            keyModel == KeyModel.AGGREGATE ? "SUM" : "",
+            bucketCount)
         .lines()
         .toList();
   }

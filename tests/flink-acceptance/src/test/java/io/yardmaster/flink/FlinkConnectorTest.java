@@ -1,7 +1,5 @@
 package io.yardmaster.flink;
 
-import org.apache.doris.flink.catalog.doris.FieldSchema;
-import org.apache.doris.flink.sink.schema.SchemaChangeManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
@@ -23,10 +21,12 @@ import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.doris.flink.catalog.doris.FieldSchema;
 import org.apache.doris.flink.cfg.DorisExecutionOptions;
 import org.apache.doris.flink.cfg.DorisOptions;
 import org.apache.doris.flink.cfg.DorisReadOptions;
 import org.apache.doris.flink.sink.DorisSink;
+import org.apache.doris.flink.sink.schema.SchemaChangeManager;
 import org.apache.doris.flink.sink.writer.serializer.DorisRecordSerializer;
 import org.apache.doris.flink.sink.writer.serializer.JsonDebeziumSchemaSerializer;
 import org.apache.doris.flink.sink.writer.serializer.SimpleStringSerializer;
@@ -226,7 +226,10 @@ class FlinkConnectorTest {
         .map(FlinkConnectorTest::delayAlter)
         .filter(event -> !event.equals("ALTER") || !widenColumn(options))
         .sinkTo(
-            createSink("widened", Map.of("format", "json", "read_json_by_line", "true"), new SimpleStringSerializer()));
+            createSink(
+                "widened",
+                Map.of("format", "json", "read_json_by_line", "true"),
+                new SimpleStringSerializer()));
 
     environment.execute("widened");
 
@@ -238,7 +241,8 @@ class FlinkConnectorTest {
   /** Makes the connector's call for a type change, which has no default and no comment. */
   private static boolean widenColumn(DorisOptions options) throws Exception {
     return new SchemaChangeManager(options)
-        .modifyColumnDataType("flink", "widened", new FieldSchema("v", "BIGINT", /* comment= */ null));
+        .modifyColumnDataType(
+            "flink", "widened", new FieldSchema("v", "BIGINT", /* comment= */ null));
   }
 
   /** The sink opens its load on another thread. */

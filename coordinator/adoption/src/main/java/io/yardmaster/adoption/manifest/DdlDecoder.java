@@ -1,12 +1,9 @@
 package io.yardmaster.adoption.manifest;
 
-import io.yardmaster.protocol.Aggregation;
-import io.yardmaster.protocol.Column;
-import com.google.protobuf.TextFormat;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TextFormat;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
 import io.yardmaster.cluster.IndexEntries;
@@ -24,6 +21,8 @@ import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.Syntax;
@@ -37,7 +36,6 @@ import io.yardmaster.statement.support.Tables;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.ZoneOffset;
-import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -209,7 +207,9 @@ final class DdlDecoder {
   private static void restoreLineage(TableDefinition.Builder table, String name, String text) {
     ColumnDefinition.Builder column = table.getColumnsBuilder(Tables.getColumnIndex(table, name));
     try {
-      column.setColumn(StoredColumns.withLineage(column.getColumn(), TextFormat.parse(text, ColumnLineage.class)));
+      column.setColumn(
+          StoredColumns.withLineage(
+              column.getColumn(), TextFormat.parse(text, ColumnLineage.class)));
     } catch (TextFormat.ParseException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,

@@ -1,8 +1,8 @@
 package io.yardmaster.adoption.manifest;
 
-import com.google.protobuf.TextFormat;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.protobuf.TextFormat;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
 import io.yardmaster.adoption.manifest.ManifestLine.ExtentEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
@@ -142,7 +142,10 @@ record ManifestEncoder(MetadataImage image) {
       if (StoredColumns.isWidened(column.getColumn())) {
         lineages.put(
             column.getName(),
-            TextFormat.printer().emittingSingleLine(true).printToString(StoredColumns.getLineage(column.getColumn())).strip());
+            TextFormat.printer()
+                .emittingSingleLine(true)
+                .printToString(StoredColumns.getLineage(column.getColumn()))
+                .strip());
       }
       columnIds.put(column.getName(), column.getColumn().getColumnId());
       if (column.getFormerNamesCount() > 0 && hasLevel3Fields()) {

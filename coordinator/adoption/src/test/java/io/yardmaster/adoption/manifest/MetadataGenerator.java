@@ -322,10 +322,13 @@ final class MetadataGenerator {
 
   /** Widens the BIGINT or INT column n, and changes the defaults of new partitions. */
   private TableDefinition changeStorage(TableDefinition table) {
-    DefinitionEditor editor = new DefinitionEditor(table, parser, Instant.EPOCH.atZone(ZoneOffset.UTC));
-    String change = "MODIFY COLUMN n LARGEINT" + (table.getKeyModel() == KeyModel.AGGREGATE ? " SUM" : "");
+    DefinitionEditor editor =
+        new DefinitionEditor(table, parser, Instant.EPOCH.atZone(ZoneOffset.UTC));
+    String change =
+        "MODIFY COLUMN n LARGEINT" + (table.getKeyModel() == KeyModel.AGGREGATE ? " SUM" : "");
     try {
-      editor.applyChange(parseStatement("ALTER TABLE t " + change).alterTableStatement().definitionChange(0));
+      editor.applyChange(
+          parseStatement("ALTER TABLE t " + change).alterTableStatement().definitionChange(0));
     } catch (YardmasterException _) {
       return table; // It was renamed, or has another aggregation.
     }

@@ -8,13 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketCountsTest {
   @ParameterizedTest
-  @CsvSource({
-    "0, 10",
-    "0 0 1 2, 10",
-    "0 3 40, 40",
-    "0 1 2 3 2 2 2 2 500, 3",
-    "9000, 1024"
-  })
+  @CsvSource({"0, 10", "0 0 1 2, 10", "0 3 40, 40", "0 1 2 3 2 2 2 2 500, 3", "9000, 1024"})
   void sizesForTheLargestRecentPartition(String sizesInGib, int expectedCount) {
     assertThat(
             BucketCounts.estimateCount(

@@ -1,11 +1,9 @@
 package io.yardmaster.metadata.replay;
 
-import io.yardmaster.metadata.snapshot.ImageEncoder;
-import io.yardmaster.metadata.snapshot.ImageDecoder;
-import io.yardmaster.metadata.MetadataImage;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.AbortCause;
@@ -15,6 +13,8 @@ import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -45,7 +45,8 @@ class WideningReplayTest extends ReplayTestBase {
   void waitsOnlyForThePrecommitsThatMayUpdateTheColumn() {
     commit(newUpdate("other", 0).setPrecommitTimeoutMillis(1_000));
     long updateTxnId = commit(newUpdate("update", 1).setPrecommitTimeoutMillis(1_000)).getTxnId();
-    long adoptedTxnId = commit(newCommit("adopted", 1, 2).setPrecommitTimeoutMillis(1_000)).getTxnId();
+    long adoptedTxnId =
+        commit(newCommit("adopted", 1, 2).setPrecommitTimeoutMillis(1_000)).getTxnId();
 
     assertThat(setColumn(WIDENED)).contains("label=update");
     commitPrecommitted(updateTxnId);
@@ -56,7 +57,8 @@ class WideningReplayTest extends ReplayTestBase {
 
   private Commit.Builder newUpdate(String label, int columnId) {
     return newCommit(label, 1, 2, 3)
-        .addUnmarkedColumns(UnmarkedColumns.newBuilder().setTableId(tableId).addColumnIds(columnId));
+        .addUnmarkedColumns(
+            UnmarkedColumns.newBuilder().setTableId(tableId).addColumnIds(columnId));
   }
 
   private String setColumn(Column column) {
@@ -71,7 +73,8 @@ class WideningReplayTest extends ReplayTestBase {
                             current.toBuilder()
                                 .setKeyModel(KeyModel.UNIQUE)
                                 .clearColumns()
-                                .addColumns(ColumnDefinition.newBuilder().setName("v").setColumn(column))
+                                .addColumns(
+                                    ColumnDefinition.newBuilder().setName("v").setColumn(column))
                                 .setNextColumnId(column.getColumnId() + 1))))
         .getErrorMessage();
   }

@@ -71,7 +71,9 @@ final class ColumnDecoder {
               from.equals(Types.FLOAT) && to.equals(Types.DOUBLE)
                   ? literal
                   : ColumnTypes.parseLiteral(
-                      ColumnTypes.formatLiteral(literal, current), modified, DefinitionOrigin.STORED));
+                      ColumnTypes.formatLiteral(literal, current),
+                      modified,
+                      DefinitionOrigin.STORED));
     }
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
+import io.yardmaster.cli.cluster.Polling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -132,6 +134,26 @@ class LiveChangeModelTest {
     }
     assertThat(database.executeSql("ADMIN CHECK TABLE $db.t").toString())
         .doesNotContain("INCONSISTENT");
+    mergeGenerations();
+  }
+
+  /** Afterwards even a delete predicate can test the column. */
+  private void mergeGenerations() {
+    database.executeSql(
+        "ALTER TABLE $db.t MODIFY COLUMN %s PROPERTIES ('rewrite' = 'true')"
+            .formatted(describeColumn(WIDEST_TYPE)));
+    Polling.requireWithin(
+        Duration.ofMinutes(2),
+        "the rewrite",
+        () ->
+            database
+                .executeSql("SHOW ALTER TABLE COLUMN FROM $db WHERE State != 'FINISHED'")
+                .isEmpty());
+    compareAnswers();
+    if (model == Model.APPEND) {
+      runStatement("DELETE FROM $table WHERE v IS NOT NULL AND k < 6");
+      compareAnswers();
+    }
   }
 
   private void createTable(String name, String type) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /** The replica count changes while a table is loaded, and no load fails. */
 class ReplicationChangeTest {
   private static final int BUCKET_COUNT = 2;
-  private static final String ROWS = IntStream.range(0, 10).mapToObj("%d,1\n"::formatted).collect(joining());
+  private static final String ROWS =
+      IntStream.range(0, 10).mapToObj("%d,1\n"::formatted).collect(joining());
 
   private final LoadDatabase database = new LoadDatabase();
 
@@ -30,7 +31,11 @@ class ReplicationChangeTest {
     try {
       for (int factor : List.of(1, 3)) {
         for (int count : repeatCounts) {
-          database.loadRows("t", ROWS.repeat(count), "two_phase_commit:true", "label:%d-%d".formatted(factor, count));
+          database.loadRows(
+              "t",
+              ROWS.repeat(count),
+              "two_phase_commit:true",
+              "label:%d-%d".formatted(factor, count));
           precommittedCount += count;
         }
         database.executeSql("ALTER TABLE $db.t SET ('replication_num' = '%d')".formatted(factor));
@@ -42,7 +47,8 @@ class ReplicationChangeTest {
     }
 
     assertTotal(precommittedCount + loadCount.join());
-    assertThat(database.executeSql("ADMIN CHECK TABLE $db.t").toString()).doesNotContain("INCONSISTENT");
+    assertThat(database.executeSql("ADMIN CHECK TABLE $db.t").toString())
+        .doesNotContain("INCONSISTENT");
   }
 
   @Test
@@ -52,14 +58,20 @@ class ReplicationChangeTest {
     Runnable raiseFactor =
         () -> {
           database.executeSql("ALTER TABLE $db.t SET ('replication_num' = '2')");
-          Polling.requireWithin(Duration.ofMinutes(2), "new replicas", () -> listReplicas().size() == 2 * BUCKET_COUNT);
+          Polling.requireWithin(
+              Duration.ofMinutes(2),
+              "new replicas",
+              () -> listReplicas().size() == 2 * BUCKET_COUNT);
           // These give repair the time to promote the replicas.
           IntStream.range(0, 30).forEach(_ -> database.loadRows("t", ROWS));
         };
 
     JsonNode reply =
         database.sendLoadAroundActions(
-            "t", List.of(ROWS.repeat(repeatCount), ROWS), List.of(raiseFactor), "column_separator:,");
+            "t",
+            List.of(ROWS.repeat(repeatCount), ROWS),
+            List.of(raiseFactor),
+            "column_separator:,");
 
     assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
     waitForReplicas(2);
@@ -86,7 +98,8 @@ class ReplicationChangeTest {
         factor + " voting replicas",
         () -> {
           List<String> replicas = listReplicas();
-          return replicas.size() == factor * BUCKET_COUNT && replicas.stream().allMatch(row -> row.contains("VOTING"));
+          return replicas.size() == factor * BUCKET_COUNT
+              && replicas.stream().allMatch(row -> row.contains("VOTING"));
         });
   }
 
