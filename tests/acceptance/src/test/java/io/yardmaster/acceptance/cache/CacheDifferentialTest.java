@@ -78,9 +78,18 @@ class CacheDifferentialTest {
   }
 
   /** The comparisons also run while an owner is dead or paused, and after it has returned. */
-  @ParameterizedTest
-  @EnumSource(names = {"SINGLE_TABLE", "KEYED"})
-  void routedAnswersEqualScans(Panel.Kind panelKind) throws IOException {
+  @Test
+  void routedAnswersEqualScans() throws IOException {
+    runRoutedRounds(Panel.Kind.SINGLE_TABLE);
+  }
+
+  @Test
+  @Tag("long")
+  void routedKeyedAnswersEqualScans() throws IOException {
+    runRoutedRounds(Panel.Kind.KEYED);
+  }
+
+  private void runRoutedRounds(Panel.Kind panelKind) throws IOException {
     startCluster(
         TestCluster.builder()
             .putCoordinatorSetting(KeyedViewStore.MIN_ROW_COUNT.name(), "0")

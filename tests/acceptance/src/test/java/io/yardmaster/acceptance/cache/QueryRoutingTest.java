@@ -94,7 +94,10 @@ class QueryRoutingTest {
       assertThat(runPanel(caller)).isEqualTo(id);
     }
 
-    assertThat(explainAnalyze(caller, panel)).contains("maintainedPartitions=1", "Routed owner=");
+    Polling.requireWithin(
+        TIMEOUT,
+        "an owner to answer from its entry",
+        () -> explainAnalyze(caller, panel).matches(".*maintainedPartitions=1.*Routed owner=.*"));
     assertThat(sumMetric(caller, "yardmaster_query_result_cache_builds_total"))
         .isEqualTo(buildCount);
   }
@@ -150,15 +153,20 @@ class QueryRoutingTest {
 
   @Test
   void runsAQueryWithAnOversizedResultItself() {
-    String sql = "SELECT id, repeat('x', 50000 + count(*)) FROM %s GROUP BY id".formatted(table);
+    String sql = "SELECT id, count(*), '%s' FROM %s GROUP BY id".formatted("x".repeat(500), table);
     caller
         .client()
         .executeSql(
-            IntStream.range(2, 100)
+            IntStream.range(2, 10_000)
                 .mapToObj("(%d, 0)"::formatted)
                 .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", "")));
 
-    assertThat(caller.client().executeSql(sql)).hasSize(100);
+    assertThat(caller.client().executeSql(sql)).hasSize(10_000);
+    assertThat(
+            MetricsPage.fetch(caller.client(), TIMEOUT)
+                .orElseThrow()
+                .sumValues("yardmaster_query_routing_retries_total", "cause=\"oversized\""))
+        .isOne();
   }
 
   @Test
