@@ -94,7 +94,7 @@ The pacer's target was 78 ms meanwhile, against 26 afterwards, so it allowed 16 
 
 Owners would triple the memory, and so save at most that same node core. They would also save two thirds of the sweeps, which were 6.5% of the coordinators'
 samples, or 0.1 cores. They would save no build, since peers copy those. In return two of three panels would take another hop, the hottest table's 18% of the panels would
-have one coordinator, and each failure would be a cold start for a third of the tables. So entries stay on every coordinator.
+have one coordinator, and each failure would be a cold start for a third of the tables. So entries stay on every coordinator. At production rates that [no longer held](query-owners.md).
 
 ## Ten minutes on large data
 

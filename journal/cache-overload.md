@@ -4,7 +4,7 @@
 
 On [336 nodes](many-machines.md), a peak of ten seconds left the panels at a p99 of 44 s until the end of the run. The cause had ended, and the cache's own reactions kept the overload going.
 
-The same happens on 12 cores. One table of 6 million keys takes 150,000 upserted rows and 108 panels a second, and each of three coordinators is paused for 0.85 s in turn, for ten seconds. That imitates
+The same happens on 12 cores. One table of 6 million keys takes 150,000 upserted rows and 108 panels a second, and each of three coordinators is paused for 0.85 s in turn, for ten seconds (now `--fault coordinator-stalls`). That imitates
 saturated machines: probes fail, heartbeats are late and the master changes, but no process is lost. A mere peak of four times the loads on small tables does **not** collapse (panels were back 2 s after the
 loads), because a miss there costs less than the nodes have to spare. It takes a table whose scans, at the panels' rate, need many times the nodes' cores.
 
@@ -29,10 +29,12 @@ In the last run the panels had a p99 of 3.2 s, all of it during the fault. About
 3. **A new master lists nobody as alive** until their heartbeats arrive. So after each election, every coordinator was the owner of every table for a moment, and the real owner could drop its index. That was the largest
    cause, and I had not guessed it: the fills on all three coordinators remained after the second fix. `OwnerCandidates` keeps a silent coordinator for 3 s.
 
-Two smaller changes were in all runs but the first, or in none, so their gains are unknown:
+Two smaller changes were not measured by themselves:
 
 - A probe that times out counts only if the peer answered nothing else meanwhile, and this process was not stalled itself.
-- `FlapDetector` suspends nobody while the others fail each other's probes too (not in any run).
+- `FlapDetector` suspends nobody while the others fail each other's probes too. No run had this.
+
+On 336 nodes at 333 MB/s, with these and other changes, the same peak caused no collapse: queries took 33 / 936 ms (p50 / p99). No probe failed, and the cache scanned 8 to 23 million rows on each coordinator.
 
 ## Not done
 

@@ -69,6 +69,8 @@ A new master forgets suspensions. `FlappingOwnerTest` covers this in the simulat
 
 **Ownership**
 
+All but the second have [since been built](query-owners.md).
+
 1. **Balance by load.** `routeLoad` already sees each table's bytes. Send those rates in the coordinator's heartbeat, and let the master's status return weights, with a lower one for
    itself, and overrides for the hottest tables. All coordinators must use the same inputs, so this needs a `Feature`; below it, keep the present hash.
 2. **Divide a table's deltas.** `findDeltaOwner` gets the partition id and ignores it. An owner for each bucket also needs `ChunkPusher` and `DeltaFetcher` to split their messages.

@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
@@ -17,12 +18,16 @@ enum ProductionFault {
   MASTER_PAUSE(5),
   COORDINATOR_KILL(15),
   COORDINATOR_RESTART(0),
+  COORDINATOR_STALLS(10),
   NODE_SLOW(20),
   ROLLING_RESTART(8),
   ZONE_LOSS(40),
   SENDER_OUTAGE(20);
 
   private static final int ZONE_COUNT = 3;
+
+  /** Long enough to fail a probe and to start an election, as on a saturated machine. */
+  private static final Duration STALL_DURATION = Duration.ofMillis(850);
 
   final int defaultSeconds;
 
@@ -60,6 +65,14 @@ enum ProductionFault {
       }
       case COORDINATOR_RESTART ->
           holdFault(killMembers(cluster, cluster.getCoordinators()), duration);
+      case COORDINATOR_STALLS -> {
+        for (Member coordinator :
+            Iterables.limit(
+                Iterables.cycle(cluster.getCoordinators()),
+                Math.toIntExact(duration.dividedBy(STALL_DURATION)))) {
+          holdFault(injector.pauseMember(coordinator), STALL_DURATION);
+        }
+      }
       case NODE_SLOW -> holdFault(injector.slowMember(cluster.getNodes().getFirst()), duration);
       case ROLLING_RESTART -> restartNodes(cluster, duration);
       case ZONE_LOSS ->

@@ -1,0 +1,65 @@
+# Owners of cached queries
+
+## Problem
+
+On [336 nodes](many-machines.md), all six coordinators held the same 1.3 GB of deltas and advanced the same entries, so a further coordinator added no capacity for dashboards. Table owners, chosen by hash, sent 79 to 216 MB/s.
+[Earlier](cache-misses.md#one-owner-for-each-entry-by-counts), owners had been rejected for the hop, the hottest table and the cold start after a death. Two owners and query groups answer the last two.
+
+## Design
+
+None of the rejected options was built.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| What travels? | The logical plan. Its caller has checked the privileges and folded the session into it. | SQL text needs the session's state and a second planning. A stage at the caller's versions returns partial groups, and keyed views and joins of views would each need a call of their own. |
+| At which versions? | The owner's newest image that is no older than the caller's and has the same catalog and accounts (`CatalogHistory`). The caller could have pinned that one itself. | Exactly the caller's image: the owner would retain thousands of images, and revert its states for every late query. |
+| Which queries? | Those that could have entries over a table of 100,000 rows or more, decided for each plan shape | All: look-ups would pay a hop for nothing. |
+| Who owns them? | The first two coordinators of their table, so that its rows reach one coordinator besides the one that writes them. A busy table's 64 *query groups* can move apart. | A hash of the plan: each coordinator would own some panel of every table, and need all deltas. |
+| How many? | Two, both in use | One would save half again, but its death is a cold start. An idle standby's entries save nothing, so their accounts would drop them. |
+| Which of the two? | The one with fewer unanswered queries of that shape. After 250 ms the other is asked too, and the loser goes on. | Waiting for a failed probe takes 0.9 s, and misses an owner that is healthy but still building. |
+| The result | One reply of up to 4 MiB; a larger one is computed again by the caller | Pages: an owner's death after the first would fail the query. |
+
+Subscribers other than the delta owner now get only their own columns, since a key filter subscribes wherever look-ups arrive.
+
+## Balance
+
+`OwnerRanking` is the one rule for loads, deltas and queries: the master's assignment, and then the hash. The cost of a load is estimated from its bytes, and that of a query is its time on the owner, without long waits.
+`OwnerBalancer` first assigns a busy table to the owners that it has, so a coordinator that joins gets it only by a move. A move keeps one of the two owners, and the same key then rests for 15 s.
+
+`OwnerBalancerTest` has 40 Zipf tables on six coordinators, and costs that vary by half each second. The busiest coordinator falls from over 1.4 to under 1.2 times the mean, and then there are under five moves in ten minutes.
+At first a table could move as a whole however many queries it had. That blocked its groups for 15 s each time, and left one table's panels at 1.4 times the mean. Now such a table moves only in groups.
+
+## Results
+
+On 336 nodes at 333 MB/s and 1,000 queries a second; one run each, with other changes between them:
+
+| Each of six coordinators | Before | With owners |
+|---|---|---|
+| Deltas | 1.3 GB | 0.56 to 0.81 GB |
+| Owned work, in cores | Not measured | 0.61 to 0.75 |
+| Queries, p50 / p99 in ms | 4,775 / 43,971 | 33 / 936 |
+
+A third of the queries had an owner, and 3% of those were also sent to the second one. The 2,400 builds a minute were first uses of partitions of about 6,000 rows, mostly of tables that are too small for an owner; the gaps were as small.
+The deltas fell by less than 2/n, because the logs keep what their budget allows: at least 20 s of subscribed versions, and older ones up to 30% of it.
+
+With three coordinators on a **shared machine**, and 60 BI queries a second on 2 million rows, the two owners held 18 MB of arrangements each and made 3,600 and 4,400 advances. The third held none, and made 700.
+**Three against six coordinators on cores of their own is not measured,** so the sustained rate of G27 is open.
+
+## Checks
+
+`CacheDifferentialTest` has rounds in which every table has owners, and now also compares while a coordinator is dead or paused. `QueryRoutingTest` covers fresh loads, privileges, errors, cancellation and large results.
+Two defects were put into the code by hand:
+
+| Defect | Found by |
+|---|---|
+| The codec loses `DISTINCT` | Both routed forms of `CacheDifferentialTest` |
+| The owner does not wait for the caller's journal index | Two cases of `QueryRoutingTest` |
+
+No test compares answers across a move by the balancer; the benchmark's checker did, in runs with such moves.
+
+## Not done
+
+- A former owner keeps advancing an entry until its account or its idle time ends that.
+- Keyed views are not copied to a new owner, and the balancer does not know that they share arrangements. Once a table's groups have spread, every owner holds those.
+- The cost of advances in the background is assumed to be 0.3 of the table's writes. Memory is not balanced at all.
+- All deltas of a table have one owner.
