@@ -46,7 +46,15 @@ The machine was shared and overloaded. A third of the rows has the newest type; 
 | A look-up by key, in wall time | 2.3 | 2.4 | 2.6 |
 
 So a widening costs a scan 15 to 20 ns for each row, which is more than reading the column. The node's `if` copies each branch's values, unless every row of a batch takes the last one.
-These figures are from the first version, whose last branch was the oldest generation.
+Those figures are from the first version, whose last branch was the oldest generation. It is now the newest, because dashboards read recent rows:
+
+| Query | One generation | Two | Three |
+|---|---|---|---|
+| `sum(v)` of the newest third | 36 | 60 | 60 |
+| `sum(v)` | 47 | 126 | 166 |
+| `count(*) WHERE v = ?` | 39 | 151 | 190 |
+
+Recent rows no longer pay for a further generation, but still cost 16 ns more each, which is more than expected. The first query was not run on the first version, so the change's own gain is unknown.
 
 The statement took 22 to 30 ms, including the start of the `mysql` client. Inserting 1.5 million rows took 0.7 to 1.0 s with or without a marker.
 
@@ -54,6 +62,15 @@ The statement took 22 to 30 ms, including the start of the `mysql` client. Inser
 
 `LiveChangeModelTest` applies the same writes to an altered table, and to one that has the widest type from the start. It widens three times, and also reorders the columns and changes the replica and bucket counts:
 within a load's body, within that of a two-phase load, and between the phases. It does so for three sizes, whole and partial rows, and five kinds of column, which makes 21 cases.
+Each then merges the generations by a rewrite. Two cases run by default. All 21 passed once, before the rewrite and the new order of branches were added.
+
+Three defects were injected, one at a time, into a run of those two cases:
+
+| Defect | Failing cases |
+|---|---|
+| A late partial update gets no marker | The one with partial updates |
+| The cache reads an older write as if it had omitted the column | Both |
+| An older write counts as maintaining the new index | Both |
 
 ## Not done
 
