@@ -36,9 +36,17 @@ Two smaller changes were not measured by themselves:
 
 On 336 nodes at 333 MB/s, with these and other changes, the same peak caused no collapse: queries took 33 / 936 ms (p50 / p99). No probe failed, and the cache scanned 8 to 23 million rows on each coordinator.
 
+**With 333 BI queries a second beside that, and larger loads, the peak still caused a collapse of 35 s.** The live heap of two coordinators grew from 3.5 to over 9 GB. They held 2 to 3 GB for queries, had spilled 2 to 4 GB, and
+ran about 60 medium queries, which points to the joins and windows of keyed misses. One also had 1,620 routed queries running, and had missed 325 million rows of entries that were dropped as a loss. Three changes follow from those
+counts, and **none is measured**:
+
+- Keyed misses beside a build or a lag ask the limiter too.
+- The scans of waiting queries count as savings when an entry is audited.
+- The losers of hedges are cancelled, apart from one for each shape, and no hedge goes to an owner with a backlog of that shape.
+
 ## Not done
 
 - The bound is a rate of estimated node time, with a constant for the nodes' size. It does not measure their idle cores.
-- Keyed views have their own lag limit, and their misses do not ask the limiter.
+- Waiting queries retain deltas and states that no budget counts.
 - A view whose rebuild is deferred after repeated losses still scans without a bound, until its misses have cost up to 16 builds.
 - The second owner has no key index. After the first one's death it seeks, and its fill then delays the table's deltas.

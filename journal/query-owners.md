@@ -16,7 +16,7 @@ None of the rejected options was built.
 | Which queries? | Those that could have entries over a table of 100,000 rows or more, decided for each plan shape | All: look-ups would pay a hop for nothing. |
 | Who owns them? | The first two coordinators of their table, so that its rows reach one coordinator besides the one that writes them. A busy table's 64 *query groups* can move apart. | A hash of the plan: each coordinator would own some panel of every table, and need all deltas. |
 | How many? | Two, both in use | One would save half again, but its death is a cold start. An idle standby's entries save nothing, so their accounts would drop them. |
-| Which of the two? | The one with fewer unanswered queries of that shape. After 250 ms the other is asked too, and the loser goes on. | Waiting for a failed probe takes 0.9 s, and misses an owner that is healthy but still building. |
+| Which of the two? | The one with fewer unanswered queries of that shape. After 250 ms the other is asked too, unless it has a backlog. | Waiting for a failed probe takes 0.9 s, and misses an owner that is healthy but still building. |
 | The result | One reply of up to 4 MiB; a larger one is computed again by the caller | Pages: an owner's death after the first would fail the query. |
 
 Subscribers other than the delta owner now get only their own columns, since a key filter subscribes wherever look-ups arrive.

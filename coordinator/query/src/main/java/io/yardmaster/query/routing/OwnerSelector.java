@@ -69,8 +69,14 @@ final class OwnerSelector {
             });
   }
 
-  /** Returns whether a query that is late on {@code address} may also go to the other owner. */
-  boolean tryAcquireHedge(String address) {
+  /**
+   * Returns whether a query that is late on {@code address} may also go to the other owner, which
+   * must not have a backlog of such queries itself.
+   */
+  boolean tryAcquireHedge(String address, String otherAddress, Route route) {
+    if (route.getRunningAddresses().count(otherAddress) >= MIN_RUNNING_DIFFERENCE) {
+      return false;
+    }
     Long replyNanos = replyNanosByAddress.get(address);
     return replyNanos == null
         || clock.nanoTime() - replyNanos >= SILENCE.toNanos()

@@ -132,8 +132,9 @@ final class RoutedQuery implements QueryResult {
   }
 
   /**
-   * Returns false if the query must run here. The loser of a hedge is left running: it may be
-   * building an entry, and until it answers, {@link OwnerSelector} avoids its owner.
+   * Returns false if the query must run here. The loser of a hedge is left running if it is the
+   * only one of its shape there: until it answers, {@link OwnerSelector} avoids that owner. More of
+   * them would pile up, since no client's connection limits them.
    */
   private boolean tryOwners() {
     Queue<String> owners =
@@ -148,7 +149,8 @@ final class RoutedQuery implements QueryResult {
       }
       Call call = awaitCall(calls, /* mayHedge= */ !owners.isEmpty());
       if (call == null) {
-        if (services.selector.tryAcquireHedge(calls.getFirst().address())) {
+        if (services.selector.tryAcquireHedge(
+            calls.getFirst().address(), owners.element(), route)) {
           services.hedges.increment();
           calls.add(startCall(owners.remove()));
         }
@@ -157,6 +159,9 @@ final class RoutedQuery implements QueryResult {
       calls.remove(call);
       switch (call.reply().isCompletedExceptionally() ? null : call.reply().resultNow().get()) {
         case OwnerReply.Rows rows -> {
+          calls.stream()
+              .filter(loser -> route.getRunningAddresses().count(loser.address()) > 1)
+              .forEach(this::cancelCall);
           acceptRows(call, rows);
           return true;
         }

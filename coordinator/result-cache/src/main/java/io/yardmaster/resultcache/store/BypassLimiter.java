@@ -11,6 +11,9 @@ import java.time.Duration;
  * journal/cache-overload.md.
  */
 final class BypassLimiter {
+  /** How often a query that waits for a lagging entry asks again. */
+  static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
   // The node cores that one coordinator's scans may take.
   private static final double MIN_CORES = 2;
   private static final double NODES_PER_CORE = 64;

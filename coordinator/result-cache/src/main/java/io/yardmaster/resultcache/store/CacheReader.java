@@ -34,9 +34,6 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
-  /** How often a query that waits for a lagging entry asks the {@link BypassLimiter} again. */
-  private static final Duration BYPASS_RETRY_INTERVAL = Duration.ofMillis(500);
-
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
@@ -311,7 +308,7 @@ public final class CacheReader implements AutoCloseable {
         services
             .clock()
             .schedule(
-                delayNanos <= 0 ? BYPASS_RETRY_INTERVAL : Duration.ofNanos(delayNanos),
+                delayNanos <= 0 ? BypassLimiter.RETRY_INTERVAL : Duration.ofNanos(delayNanos),
                 () -> bypassAfter(state, tablets, /* delayNanos= */ 0));
     var _ = state.thenRun(timer::cancel);
   }

@@ -135,7 +135,8 @@ final class CostAccount {
   synchronized boolean auditMaintenance() {
     long rebuildNanos = Longs.max(ALLOWANCE_NANOS, expectedBuildNanos, scanNanos);
     maintenanceCredit = Math.min(maintenanceCredit, MAX_CREDIT_PER_REBUILD * rebuildNanos);
-    return maintenanceCredit >= 0;
+    // In an overload the savings come late, and dropping the entry would send all those scans.
+    return maintenanceCredit + CREDIT_PER_SAVING * awaitedScanNanos >= 0;
   }
 
   synchronized boolean hasPaidForBuild() {

@@ -86,7 +86,9 @@ final class KeyedCosts {
    * Scans beside the build would delay it on the nodes, and all views that share its arrangements.
    */
   boolean shouldAwaitBuild(MetadataImage image) {
-    return account.shouldAwaitBuild(WAIT_PER_MISS * estimateMissNanos(image));
+    long missNanos = estimateMissNanos(image);
+    return account.shouldAwaitBuild(WAIT_PER_MISS * missNanos)
+        || !services.bypassLimiter.tryAcquire(missNanos);
   }
 
   /** Returns for how long a query waits for the changes that precede its own. */

@@ -273,6 +273,7 @@ public final class KeyedReader implements AutoCloseable {
     if (!result.isDone()) {
       // The changes that arrive during a build take at most as long again.
       long startNanos = services.getNanoTime();
+      long missNanos = entry.getCosts().estimateMissNanos(image);
       Duration maxLag = entry.getCosts().getMaxLag(image);
       var _ =
           CompletableFuture.allOf(
@@ -280,7 +281,11 @@ public final class KeyedReader implements AutoCloseable {
                       .map(KeyedStateQueue::getBuildEnd)
                       .toArray(CompletableFuture[]::new))
               .thenRun(
-                  () -> expireAfter(result, maxLag.plusNanos(services.getNanoTime() - startNanos)));
+                  () ->
+                      bypassAfter(
+                          result,
+                          missNanos,
+                          maxLag.plusNanos(services.getNanoTime() - startNanos)));
     }
     List<KeyedState> states = control.awaitResult(result);
     if (states.isEmpty()) {
@@ -292,9 +297,18 @@ public final class KeyedReader implements AutoCloseable {
     return states.getFirst().withOuterStates(outerStates);
   }
 
-  private void expireAfter(CompletableFuture<List<KeyedState>> result, Duration timeout) {
-    EventLoop.Cancellable timer =
-        services.entries.clock().schedule(timeout, () -> result.complete(List.of()));
+  /** Ends the wait after {@code delay}, once the {@link BypassLimiter} allows the query's scan. */
+  private void bypassAfter(
+      CompletableFuture<List<KeyedState>> result, long missNanos, Duration delay) {
+    Runnable tryBypass =
+        () -> {
+          if (services.bypassLimiter.tryAcquire(missNanos)) {
+            result.complete(List.of());
+          } else {
+            bypassAfter(result, missNanos, BypassLimiter.RETRY_INTERVAL);
+          }
+        };
+    EventLoop.Cancellable timer = services.entries.clock().schedule(delay, tryBypass);
     var _ = result.thenRun(timer::cancel);
   }
 }

@@ -37,6 +37,7 @@ final class KeyedServices {
 
   final KeyedMissHistory missHistory = new KeyedMissHistory();
   final EntryServices entries;
+  final BypassLimiter bypassLimiter;
   final CacheEnvironment environment;
   final SavedStates savedStates;
   final MemoryPool workingMemory;
@@ -51,7 +52,9 @@ final class KeyedServices {
       CacheEnvironment environment,
       EntryServices entries,
       EntryStore store,
-      SavedStates savedStates) {
+      SavedStates savedStates,
+      BypassLimiter bypassLimiter) {
+    this.bypassLimiter = bypassLimiter;
     this.savedStates = savedStates;
     this.environment = environment;
     this.entries = entries;

@@ -90,7 +90,9 @@ public final class ResultCache {
     compactor = new EntryCompactor(services);
     keyFilters = new KeyFilters(environment, scheduler::createBackgroundScanner);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
-    keyedViews = new KeyedViewStore(new KeyedServices(environment, services, store, savedStates));
+    keyedViews =
+        new KeyedViewStore(
+            new KeyedServices(environment, services, store, savedStates, bypassLimiter));
   }
 
   /** Starts a cache that has no peers, and no files if {@code disk} is null. */

@@ -90,6 +90,19 @@ class CostAccountTest {
   }
 
   @Test
+  void keepsAnEntryWhoseWaitingQueriesWillPayForItsMaintenance() {
+    CostAccount lagging = new CostAccount();
+    lagging.finishBuild(100 * MILLISECOND);
+    lagging.recordMaintenance(2_000 * MILLISECOND);
+
+    lagging.beginWait(1_000 * MILLISECOND);
+    assertThat(lagging.auditMaintenance()).isTrue();
+
+    lagging.endWait(1_000 * MILLISECOND);
+    assertThat(lagging.auditMaintenance()).isFalse();
+  }
+
+  @Test
   void rebuildsAtOnceAfterAGapIfTheEntryHasPaidForItself() {
     account.beginBuild();
     account.finishBuild(3_000 * MILLISECOND);
