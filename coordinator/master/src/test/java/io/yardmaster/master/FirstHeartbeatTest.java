@@ -1,5 +1,6 @@
 package io.yardmaster.master;
 
+import io.yardmaster.common.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.master.context.MasterContext;
@@ -95,7 +96,8 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
 
   private void failOver(BeginEpoch.Builder record) {
     masterContext.close();
-    newContext = new MasterContext(masterContext.getEnvironment(), /* raftTerm= */ 2, () -> {});
+    long raftTerm = record.getForcedRecovery() ? Epochs.FORCED_RECOVERY_STEP : 2;
+    newContext = new MasterContext(masterContext.getEnvironment(), raftTerm, () -> {});
     newContext.propose(JournalRecord.newBuilder().setBeginEpoch(record), _ -> {});
     loop.runFor(Duration.ZERO);
     requests.clear();
