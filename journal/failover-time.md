@@ -143,7 +143,7 @@ The costs: an idle node obeys the old master, and its death or restart goes unno
 | With replicas indexed by node | 818; 782; 783 | not run |
 | **And publishes in the stored epoch** | 628; 124; 111, and in a second run 223; 40; 68 | 198; 63; 40 |
 
-The first failover of each run has cold code, because the benchmark does not call `MasterWarmUp`. That now includes a second term, with probes; its gain is not measured.
+The first failover of each run has cold code, because the benchmark does not call `MasterWarmUp`. That now includes a second term, with probes; the runs below show no gain from it beyond their spread.
 
 With real processes, 60 nodes and three coordinators shared 12 cores of a busy machine, with 120,000 tablets and 4,000 loads a minute. No answer was wrong. The longest stall in ms:
 
@@ -151,6 +151,7 @@ With real processes, 60 nodes and three coordinators shared 12 cores of a busy m
 |---|---|---|
 | ba6fa5e4 | 730, 556, 311, 398 | 1,123; 1,027 |
 | With the stored epoch | 548, 211, 408, 265 | 949; 994 |
+| And the longer warm-up | 519, 507, 322, 325 | 889; 915 |
 
-At this size the difference is within the spread, and the first kill still missed G28's 0.5 s. After a pause, the slowest load took 1.5 to 1.9 s in both builds, although the others went on; we did not find out why.
+At this size the difference is within the spread, and three of eight kills still missed G28's 0.5 s, all early in their runs. After a pause, the slowest load took 1.1 to 1.9 s in all builds, although the others went on; we did not find out why.
 **No real cluster of 1,000 nodes has run this yet.**

@@ -1,8 +1,8 @@
 package io.yardmaster.master;
 
-import io.yardmaster.common.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.common.Epochs;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.context.MasterEnvironment;
 import io.yardmaster.master.member.NodeCommands;
