@@ -1,5 +1,7 @@
 package io.yardmaster.routineload;
 
+import io.yardmaster.common.Futures;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.EvictingQueue;
@@ -38,6 +40,7 @@ final class BatchAccount implements RecordLoader.BatchListener {
   }
 
   private final List<FetchedRecord> records;
+  private final CompletableFuture<?> commitPermit;
   private final StreamBatch.Builder batch;
   private final long previousRejectedCount;
   private final String limitName;
@@ -45,8 +48,12 @@ final class BatchAccount implements RecordLoader.BatchListener {
       EvictingQueue.create(Jobs.MAX_REJECTED_RECORD_COUNT);
   private long rejectedCount;
 
-  /** {@code records} are those of {@code source} that the loader gets. */
-  BatchAccount(Job job, JobProperties properties, RecordBatch source, List<FetchedRecord> records) {
+  /**
+   * {@code records} are those of {@code source} that the loader gets. They commit only once {@code
+   * commitPermit} has succeeded.
+   */
+  BatchAccount(Job job, JobProperties properties, RecordBatch source, List<FetchedRecord> records, CompletableFuture<?> commitPermit) {
+    this.commitPermit = commitPermit;
     this.records = records;
     StreamState state = job.getStreamState();
     previousRejectedCount = state.getRejectedRowCount();
@@ -103,6 +110,7 @@ final class BatchAccount implements RecordLoader.BatchListener {
 
   @Override
   public StreamBatch finishBatch(RowReport report) {
+    Futures.await(commitPermit);
     return batch
         .setByteCount(records.stream().mapToLong(record -> record.value().length).sum())
         .setRowCount(report.getTotalCount())

@@ -1,5 +1,6 @@
 package io.yardmaster.routineload;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -47,39 +48,41 @@ final class BatchLoader {
     // job's id after the records have arrived, they are from the job's topic.
     CompletableFuture<?> topicCheck =
         connection.describeTopic(definition.getTopic()).thenAccept(this::requireSameTopic);
-    loadOrPause(batch, topicCheck);
+    loadOrPause(batch, topicCheck, /* isRetry= */ false);
   }
 
   /** A job pauses exactly at a bad record, so that skipping that one loses no other. */
-  private void loadOrPause(RecordBatch batch, CompletableFuture<?> topicCheck) {
-    RecordBatch remaining = batch;
-    PauseRequest pause = null;
-    boolean hasFailed = false;
-    while (!remaining.ranges().isEmpty()) {
-      try {
-        commitRecords(remaining, topicCheck);
-        break;
-      } catch (BatchAccount.LimitExceededException e) {
-        remaining = remaining.truncateAt(e.record);
-        pause =
-            new PauseRequest(
-                String.valueOf(e.getMessage()), Map.of(e.record.partition(), e.record.offset()));
-      } catch (YardmasterException e) {
-        Futures.await(topicCheck);
-        if (!isPermanent(e.getCode())) {
-          throw e;
-        }
-        if (hasFailed) {
-          throw new PauseRequest(
-              "%s (at %s)".formatted(e.getMessage(), remaining.describeOffsets()),
-              remaining.getStartOffsets());
-        }
-        hasFailed = true; // Concurrent DDL can be the cause, and the next attempt follows that.
+  private void loadOrPause(RecordBatch batch, CompletableFuture<?> topicCheck, boolean isRetry) {
+    try {
+      if (!batch.ranges().isEmpty()) {
+        commitRecords(batch, topicCheck);
       }
-    }
-    if (pause != null) {
+    } catch (BatchAccount.LimitExceededException e) {
       Futures.await(topicCheck);
-      throw pause;
+      loadOrPause(batch.splitAt(e.record).getFirst(), topicCheck, /* isRetry= */ false);
+      throw new PauseRequest(
+          String.valueOf(e.getMessage()), Map.of(e.record.partition(), e.record.offset()));
+    } catch (YardmasterException e) {
+      Futures.await(topicCheck);
+      if (!isPermanent(e.getCode())) {
+        throw e;
+      }
+      List<FetchedRecord> records = batch.listRecords();
+      if (records.size() > 1) {
+        // The error names no record, and some errors occur only in a large load.
+        for (RecordBatch half : batch.splitAt(records.get(records.size() / 2))) {
+          loadOrPause(half, topicCheck, /* isRetry= */ false);
+        }
+      } else if (!isRetry) {
+        // Concurrent DDL can be the cause, and the next attempt follows that.
+        loadOrPause(batch, topicCheck, /* isRetry= */ true);
+      } else {
+        String position =
+            records.stream()
+                .map(record -> "Partition %d, offset %d: ".formatted(record.partition(), record.offset()))
+                .collect(Collectors.joining());
+        throw new PauseRequest(position + e.getMessage(), batch.getStartOffsets());
+      }
     }
   }
 
@@ -91,7 +94,6 @@ final class BatchLoader {
     context.privilegeCheck().checkLoadPrivilege(image, definition, table);
     List<FetchedRecord> records = batch.listRecords();
     records.removeIf(record -> record.value().length == 0);
-    BatchAccount account = new BatchAccount(job, properties, batch, records);
     Futures.await(
         context
             .loader()
@@ -101,18 +103,7 @@ final class BatchLoader {
                 definition.getUser(),
                 headers,
                 Lists.transform(records, record -> ByteBuffer.wrap(record.value())),
-                new RecordLoader.BatchListener() {
-                  @Override
-                  public void handleRejection(int recordIndex, String reason) {
-                    account.handleRejection(recordIndex, reason);
-                  }
-
-                  @Override
-                  public StreamBatch finishBatch(RowReport report) {
-                    Futures.await(topicCheck);
-                    return account.finishBatch(report);
-                  }
-                }));
+                new BatchAccount(job, properties, batch, records, topicCheck)));
   }
 
   /** Saves writing a batch that replay would refuse. */

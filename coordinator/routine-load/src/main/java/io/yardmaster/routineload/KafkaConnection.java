@@ -1,5 +1,6 @@
 package io.yardmaster.routineload;
 
+import io.yardmaster.common.Futures;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
@@ -41,6 +42,8 @@ final class KafkaConnection {
   private final Map<String, Object> settings;
   private final List<Fetcher> fetchers = new ArrayList<>();
   private final Object adminLock = new Object();
+  private final Map<String, CompletableFuture<Optional<Topic>>> waitingLookups = new HashMap<>();
+  private boolean isLookupRunning;
   private @Nullable Admin admin;
   private boolean isClosed;
 
@@ -90,8 +93,43 @@ final class KafkaConnection {
     return topics;
   }
 
+  /** Like {@link #describeTopics}, from a request that is sent after this call. */
   CompletableFuture<Optional<Topic>> describeTopic(String name) {
-    return Objects.requireNonNull(describeTopics(Set.of(name)).get(name));
+    synchronized (waitingLookups) {
+      if (!isLookupRunning) {
+        isLookupRunning = true;
+        Thread.ofVirtual().name("kafka-lookup").start(this::runLookups);
+      }
+      return waitingLookups.computeIfAbsent(name, _ -> new CompletableFuture<>());
+    }
+  }
+
+  /** The admin client sends one request at a time, so the waiting lookups share the next one. */
+  private void runLookups() {
+    while (true) {
+      Map<String, CompletableFuture<Optional<Topic>>> lookups;
+      synchronized (waitingLookups) {
+        lookups = Map.copyOf(waitingLookups);
+        waitingLookups.clear();
+        isLookupRunning = !lookups.isEmpty();
+        if (!isLookupRunning) {
+          return;
+        }
+      }
+      try {
+        var topics = describeTopics(lookups.keySet());
+        lookups.forEach(
+            (name, lookup) -> {
+              try {
+                lookup.complete(Futures.await(Objects.requireNonNull(topics.get(name))));
+              } catch (YardmasterException e) {
+                lookup.completeExceptionally(e);
+              }
+            });
+      } catch (RuntimeException e) {
+        lookups.values().forEach(lookup -> lookup.completeExceptionally(e));
+      }
+    }
   }
 
   /** The end of a partition is that of its committed transactions. */

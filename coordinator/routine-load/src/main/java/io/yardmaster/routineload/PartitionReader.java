@@ -32,8 +32,7 @@ final class PartitionReader {
   /** Of one partition's waiting records, and so of a batch. */
   private static final long MAX_BUFFER_BYTES = 8 << 20;
 
-  /** Between small batches. It bounds the transactions of a job with a trickle of records. */
-  private static final long MIN_BATCH_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final byte[] NO_BYTES = {};
 
@@ -60,6 +59,7 @@ final class PartitionReader {
   private final Map<TopicPartition, Long> startOffsets;
   private final JobProperties properties;
   private final FetchMemory memory;
+  private final BatchPacer pacer;
   private final Consumer<RecordBatch> loader;
 
   /** The buffer that has waited longest for a batch is the first. */
@@ -67,7 +67,7 @@ final class PartitionReader {
 
   private long retainedBytes;
   private int runningBatchCount;
-  private long lastBatchNanos = System.nanoTime() - MIN_BATCH_INTERVAL_NANOS;
+  private long lastBatchNanos = System.nanoTime();
   private boolean hasLoaded;
   private boolean needsExclusiveFetcher;
 
@@ -82,10 +82,12 @@ final class PartitionReader {
       Map<Integer, Long> offsets,
       JobProperties properties,
       FetchMemory memory,
+      BatchPacer pacer,
       Consumer<RecordBatch> loader) {
     this.topic = topic;
     this.properties = properties;
     this.memory = memory;
+    this.pacer = pacer;
     this.loader = loader;
     startOffsets = new HashMap<>();
     offsets.forEach(
@@ -107,8 +109,10 @@ final class PartitionReader {
     return failure == null && deferredFailure == null;
   }
 
-  synchronized boolean hasLoaded() {
-    return hasLoaded;
+  /** Returns whether it has loaded a batch, or has had nothing to load for a while. */
+  synchronized boolean hasSucceeded() {
+    return hasLoaded
+        || (isFetching() && runningBatchCount == 0 && System.nanoTime() - lastBatchNanos > IDLE_NANOS);
   }
 
   synchronized boolean needsExclusiveFetcher() {
@@ -200,7 +204,7 @@ final class PartitionReader {
       }
       long readyBytes = ready.stream().mapToLong(buffer -> buffer.byteCount).sum();
       boolean isDue =
-          System.nanoTime() - lastBatchNanos >= MIN_BATCH_INTERVAL_NANOS
+          System.nanoTime() - lastBatchNanos >= pacer.getIntervalNanos()
               || deferredFailure != null
               || !memory.hasRoom();
       if (readyBytes < PARALLEL_BATCH_BYTES && !(isDue && runningBatchCount < 2)) {
@@ -239,6 +243,7 @@ final class PartitionReader {
       buffers.putLast(buffer.partition, buffer);
     }
     runningBatchCount++;
+    pacer.recordBatch(this);
     lastBatchNanos = System.nanoTime();
     long batchBytes = byteCount;
     Thread.ofVirtual()

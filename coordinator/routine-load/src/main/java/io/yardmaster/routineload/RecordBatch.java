@@ -1,5 +1,6 @@
 package io.yardmaster.routineload;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,38 +29,22 @@ record RecordBatch(List<Range> ranges) {
     return records;
   }
 
-  /** Returns the batch of the records that precede {@code record}. */
-  RecordBatch truncateAt(FetchedRecord record) {
-    List<Range> kept = new ArrayList<>();
-    for (Range range : ranges) {
-      if (range.partition() == record.partition()) {
-        if (record.offset() > range.startOffset()) {
-          kept.add(
-              new Range(
-                  range.partition(),
-                  range.startOffset(),
-                  record.offset(),
-                  range.records().stream()
-                      .takeWhile(other -> other.offset() < record.offset())
-                      .toList()));
-        }
-        break;
-      }
-      kept.add(range);
+  /** Returns two batches, the second of which starts with {@code record}. */
+  List<RecordBatch> splitAt(FetchedRecord record) {
+    int index = Iterables.indexOf(ranges, range -> range.partition() == record.partition());
+    Range range = ranges.get(index);
+    List<FetchedRecord> records = range.records();
+    int recordIndex = Iterables.indexOf(records, other -> other.offset() == record.offset());
+    List<Range> first = new ArrayList<>(ranges.subList(0, index));
+    if (record.offset() > range.startOffset()) {
+      first.add(new Range(range.partition(), range.startOffset(), record.offset(), records.subList(0, recordIndex)));
     }
-    return new RecordBatch(kept);
+    List<Range> second = new ArrayList<>(ranges.subList(index, ranges.size()));
+    second.set(0, new Range(range.partition(), record.offset(), range.endOffset(), records.subList(recordIndex, records.size())));
+    return List.of(new RecordBatch(first), new RecordBatch(second));
   }
 
   Map<Integer, Long> getStartOffsets() {
     return ranges.stream().collect(Collectors.toMap(Range::partition, Range::startOffset));
-  }
-
-  String describeOffsets() {
-    return ranges.stream()
-        .map(
-            range ->
-                "partition %d, offsets %d to %d"
-                    .formatted(range.partition(), range.startOffset(), range.endOffset() - 1))
-        .collect(Collectors.joining("; "));
   }
 }

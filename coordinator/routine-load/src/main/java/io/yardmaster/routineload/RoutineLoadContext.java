@@ -9,4 +9,4 @@ record RoutineLoadContext(
     RecordLoader loader,
     LoadPrivilegeCheck privilegeCheck,
     KafkaConnections connections,
-    FetchMemory memory) {}
+    FetchMemory memory, BatchPacer pacer) {}

@@ -90,7 +90,7 @@ public final class RoutineLoadService implements AutoCloseable {
                 loader,
                 privilegeCheck,
                 new KafkaConnections(cipher),
-                new FetchMemory(admission.getMemory(MemoryShare.LOADS))),
+                new FetchMemory(admission.getMemory(MemoryShare.LOADS)), new BatchPacer()),
             cipher);
     cluster
         .peerServer()
@@ -142,6 +142,7 @@ public final class RoutineLoadService implements AutoCloseable {
         MetadataImage image = cluster.metadata().getImage();
         updateTasks(image);
         if (round % ROUNDS_PER_MEASUREMENT == 0) {
+          context.pacer().updateInterval();
           monitor.startRounds(tasksByJobId.values());
           metrics.updateGauges(image, measureTasks(image));
         }

@@ -89,7 +89,7 @@ final class RoutineLoadTask {
   /** Starts a reader if none runs. {@code current} is the job in {@code image}, at this step. */
   synchronized void updateReader(MetadataImage image, Job current) {
     PartitionReader running = reader;
-    if (running != null && running.hasLoaded()) {
+    if (running != null && running.hasSucceeded()) {
       failureCount = 0;
       loadError = "";
     }
@@ -202,7 +202,7 @@ final class RoutineLoadTask {
             definition.getTopic(),
             Maps.toMap(partitions, number -> current.getSourceOffsetsOrThrow(number.toString())),
             JobProperties.decode(definition.getPropertiesMap()),
-            context.memory(),
+            context.memory(), context.pacer(),
             new BatchLoader(context, job, definition, kafka.connection())::loadBatch);
     kafka.connection().startReader(started, kafka.settings(), needsExclusiveFetcher);
     return started;

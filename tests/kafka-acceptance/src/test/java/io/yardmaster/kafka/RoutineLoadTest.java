@@ -113,6 +113,32 @@ class RoutineLoadTest {
   }
 
   @Test
+  void pausesExactlyAtRecordThatFailsWholeLoad() {
+    kafka.createTopic("sums", 1);
+    client.executeSql(
+        "CREATE TABLE feeds.sums (id INT, total BIGINT SUM) AGGREGATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    kafka.produce("sums", 0, "1," + Long.MAX_VALUE, "2,1", "3,1", "1,100", "4,1");
+
+    createJob("sums", CSV);
+
+    awaitPause("sums", "Partition 0, offset 3");
+    awaitRows("sums", "1 " + Long.MAX_VALUE, "2 1", "3 1");
+  }
+
+  @Test
+  void pausesAtSingleRecordWhoseKeyHasAnotherName() {
+    kafka.createTopic("keyless", 1);
+    client.executeSql(
+        "CREATE TABLE feeds.keyless (id INT, text STRING) UNIQUE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    kafka.produce("keyless", 0, "{\"shipment\":1,\"text\":\"row\"}");
+
+    createJob("keyless", JSON);
+
+    awaitPause("keyless", "key column id");
+    awaitRows("keyless");
+  }
+
+  @Test
   void appliesFilterRatioToAllBatchesOfWindow() {
     createTopicAndTable("ratio", 1);
     createJob("ratio", "PROPERTIES ('format' = 'json', 'max_filter_ratio' = '0.002')");

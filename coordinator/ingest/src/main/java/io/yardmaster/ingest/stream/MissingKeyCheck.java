@@ -54,6 +54,12 @@ final class MissingKeyCheck {
     return isWholeKey ? keyFields : List.of();
   }
 
+  /** Makes one row suspect, because the rows of a stream can each arrive in a load of their own. */
+  void assumeEarlierRows() {
+    keylessRowCount++;
+    rowCountWithUnknownKey++;
+  }
+
   void checkRow(long lineNumber, TextRow row) {
     for (int index = absentFields.size() - 1; index >= 0; index--) {
       if (row.isPresent(absentFields.getInt(index))) {

@@ -82,6 +82,7 @@ public final class RecordLoader {
             : null;
     try (Load load = loads.beginLoad(request)) {
       RowBatcher batcher = createBatcher(mapping, columnChanges, load, options, report);
+      batcher.assumeEarlierRows();
       load.getMemory().setSpareMemoryReleaser(batcher::releaseSpareMemory);
       load.getMemory().expectInput(records.stream().mapToLong(ByteBuffer::remaining).sum());
       return loads

@@ -163,6 +163,11 @@ final class RowBatcher implements RowConsumer {
     }
   }
 
+  /** See {@link MissingKeyCheck#assumeEarlierRows}. */
+  void assumeEarlierRows() {
+    missingKeys.assumeEarlierRows();
+  }
+
   /** Passes on the blocks that workers hold. The reader may be within a row. */
   void releaseSpareMemory() {
     pipeline.releaseMemory();
