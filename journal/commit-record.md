@@ -72,7 +72,7 @@ The price of a queue for each hold: a commit of two tables can wait for their ho
 
 ## What is designed, and not built
 
-**Kafka.** A batch is a commit without labels. It has the table's `resolved_names`, and one `JobUpdate` with the job's step and an `OffsetUpdate` for each Kafka partition.
+**Kafka** ([built differently](routine-load.md), which also closes its gaps below). A batch is a commit without labels. It has the table's `resolved_names`, and one `JobUpdate` with the job's step and an `OffsetUpdate` for each Kafka partition.
 A pipelined batch expects the offsets that its predecessor sets, so it needs `predecessor_txn_id` only across sources. Pausing or altering the job raises the step, which refuses
 all batches in flight. The simulator's job does exactly this. Batches of several jobs can share a transaction; the refusal names one job, and the others are written again.
 

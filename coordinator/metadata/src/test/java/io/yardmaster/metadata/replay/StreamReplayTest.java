@@ -90,6 +90,26 @@ class StreamReplayTest extends ReplayTestBase {
     assertThat(getJob().getState()).isEqualTo(Job.State.RUNNING);
   }
 
+  @Test
+  void deletesOldVisibleDecisionAndStillRefusesItsRepeatedCommit() {
+    Commit.Builder first = defineCommit(defineBatch("0", 0, 5));
+    long visibleId = commit(first).getTxnId();
+    markVisible(visibleId, image.journalIndex());
+    long unfinishedId = commitBatches(defineBatch("0", 5, 6)).getTxnId();
+    long retainedCount = StreamReplay.RETAINED_TRANSACTION_COUNT;
+    MetadataDelta delta = new MetadataDelta(getTransactionStore(image), image.journalIndex(), 1);
+    delta.cluster = delta.cluster.toBuilder().setStreamTransactionCount(retainedCount).build();
+    image = delta.toImage();
+
+    commitBatches(defineBatch("0", 6, 7));
+    commitBatches(defineBatch("0", 7, 8));
+    markVisible(unfinishedId, image.journalIndex());
+
+    assertThat(getTransactionStore(image).getTransaction(visibleId).getState()).isEqualTo(TransactionState.UNKNOWN);
+    assertThat(getTransactionStore(image).getTransaction(unfinishedId).getState()).isEqualTo(TransactionState.VISIBLE);
+    assertThat(commit(first).getAbortCause()).isEqualTo(AbortCause.JOB_CHANGED);
+  }
+
   private Job.Builder defineStream(String name) {
     Table table = image.catalog().getTable(getPartition("p10").tableId());
     return Job.newBuilder()
@@ -115,11 +135,15 @@ class StreamReplayTest extends ReplayTestBase {
   }
 
   private TransactionStatus commitBatches(StreamBatch.Builder... batches) {
+    return commit(defineCommit(batches));
+  }
+
+  private Commit.Builder defineCommit(StreamBatch.Builder... batches) {
     Commit.Builder commit = newCommit("unused", 1, 2).clearLabels();
     for (int index = 0; index < batches.length; index++) {
       commit.addLabelsBuilder().setLabel("b" + index).setStreamBatch(batches[index]);
     }
-    return commit(commit);
+    return commit;
   }
 
   private Job getJob() {
