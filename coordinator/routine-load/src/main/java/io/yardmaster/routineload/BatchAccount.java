@@ -1,11 +1,10 @@
 package io.yardmaster.routineload;
 
-import io.yardmaster.common.Futures;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.LongMath;
+import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.stream.RecordLoader;
 import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.metadata.Jobs;
@@ -16,6 +15,7 @@ import io.yardmaster.metadata.proto.StreamState;
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /** Counts the rows of one batch, and applies the job's error limits to them. */
 final class BatchAccount implements RecordLoader.BatchListener {
@@ -52,7 +52,12 @@ final class BatchAccount implements RecordLoader.BatchListener {
    * {@code records} are those of {@code source} that the loader gets. They commit only once {@code
    * commitPermit} has succeeded.
    */
-  BatchAccount(Job job, JobProperties properties, RecordBatch source, List<FetchedRecord> records, CompletableFuture<?> commitPermit) {
+  BatchAccount(
+      Job job,
+      JobProperties properties,
+      RecordBatch source,
+      List<FetchedRecord> records,
+      CompletableFuture<?> commitPermit) {
     this.commitPermit = commitPermit;
     this.records = records;
     StreamState state = job.getStreamState();

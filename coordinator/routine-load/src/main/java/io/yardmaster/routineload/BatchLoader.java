@@ -1,16 +1,12 @@
 package io.yardmaster.routineload;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.ingest.stream.RecordLoader;
-import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Job;
-import io.yardmaster.metadata.proto.StreamBatch;
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
 import io.yardmaster.routineload.proto.JobDefinition;
 import java.nio.ByteBuffer;
@@ -18,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Loads the batches of one step of a job. Thread-safe. */
 final class BatchLoader {
@@ -79,7 +76,9 @@ final class BatchLoader {
       } else {
         String position =
             records.stream()
-                .map(record -> "Partition %d, offset %d: ".formatted(record.partition(), record.offset()))
+                .map(
+                    record ->
+                        "Partition %d, offset %d: ".formatted(record.partition(), record.offset()))
                 .collect(Collectors.joining());
         throw new PauseRequest(position + e.getMessage(), batch.getStartOffsets());
       }

@@ -1,9 +1,9 @@
 package io.yardmaster.routineload;
 
-import io.yardmaster.common.Futures;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -112,7 +112,9 @@ final class PartitionReader {
   /** Returns whether it has loaded a batch, or has had nothing to load for a while. */
   synchronized boolean hasSucceeded() {
     return hasLoaded
-        || (isFetching() && runningBatchCount == 0 && System.nanoTime() - lastBatchNanos > IDLE_NANOS);
+        || (isFetching()
+            && runningBatchCount == 0
+            && System.nanoTime() - lastBatchNanos > IDLE_NANOS);
   }
 
   synchronized boolean needsExclusiveFetcher() {

@@ -37,10 +37,21 @@ record RecordBatch(List<Range> ranges) {
     int recordIndex = Iterables.indexOf(records, other -> other.offset() == record.offset());
     List<Range> first = new ArrayList<>(ranges.subList(0, index));
     if (record.offset() > range.startOffset()) {
-      first.add(new Range(range.partition(), range.startOffset(), record.offset(), records.subList(0, recordIndex)));
+      first.add(
+          new Range(
+              range.partition(),
+              range.startOffset(),
+              record.offset(),
+              records.subList(0, recordIndex)));
     }
     List<Range> second = new ArrayList<>(ranges.subList(index, ranges.size()));
-    second.set(0, new Range(range.partition(), record.offset(), range.endOffset(), records.subList(recordIndex, records.size())));
+    second.set(
+        0,
+        new Range(
+            range.partition(),
+            record.offset(),
+            range.endOffset(),
+            records.subList(recordIndex, records.size())));
     return List.of(new RecordBatch(first), new RecordBatch(second));
   }
 

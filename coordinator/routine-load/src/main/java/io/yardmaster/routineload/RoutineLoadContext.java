@@ -9,4 +9,5 @@ record RoutineLoadContext(
     RecordLoader loader,
     LoadPrivilegeCheck privilegeCheck,
     KafkaConnections connections,
-    FetchMemory memory, BatchPacer pacer) {}
+    FetchMemory memory,
+    BatchPacer pacer) {}

@@ -49,6 +49,10 @@ final class RoutineLoadMetrics {
                         job.getName()),
                     getValue.applyAsDouble(job, JobLag.combineTasks(List.of(task)))));
           }
+          if (rows.isEmpty()) {
+            // Tells a coordinator without jobs from one that is not scraped.
+            rows.add(MultiGauge.Row.of(Tags.of("database", "", "name", ""), 0));
+          }
           gauge.register(rows, /* overwrite= */ true);
         });
   }

@@ -90,7 +90,8 @@ public final class RoutineLoadService implements AutoCloseable {
                 loader,
                 privilegeCheck,
                 new KafkaConnections(cipher),
-                new FetchMemory(admission.getMemory(MemoryShare.LOADS)), new BatchPacer()),
+                new FetchMemory(admission.getMemory(MemoryShare.LOADS)),
+                new BatchPacer()),
             cipher);
     cluster
         .peerServer()

@@ -202,7 +202,8 @@ final class RoutineLoadTask {
             definition.getTopic(),
             Maps.toMap(partitions, number -> current.getSourceOffsetsOrThrow(number.toString())),
             JobProperties.decode(definition.getPropertiesMap()),
-            context.memory(), context.pacer(),
+            context.memory(),
+            context.pacer(),
             new BatchLoader(context, job, definition, kafka.connection())::loadBatch);
     kafka.connection().startReader(started, kafka.settings(), needsExclusiveFetcher);
     return started;

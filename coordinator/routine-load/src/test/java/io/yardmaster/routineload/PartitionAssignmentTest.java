@@ -1,12 +1,13 @@
 package io.yardmaster.routineload;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionAssignmentTest {
   private static final List<String> ADDRESSES = List.of("a:1", "b:1", "c:1");
@@ -18,7 +19,9 @@ class PartitionAssignmentTest {
 
     List<List<Integer>> shares =
         ADDRESSES.stream()
-            .map(address -> PartitionAssignment.selectPartitions(9, partitions, limit, ADDRESSES, address))
+            .map(
+                address ->
+                    PartitionAssignment.selectPartitions(9, partitions, limit, ADDRESSES, address))
             .filter(share -> !share.isEmpty())
             .toList();
 
@@ -30,7 +33,11 @@ class PartitionAssignmentTest {
   void spreadsJobsWithOnePartition() {
     assertThat(
             IntStream.range(0, 900)
-                .filter(jobId -> !PartitionAssignment.selectPartitions(jobId, List.of(0), 256, ADDRESSES, "a:1").isEmpty())
+                .filter(
+                    jobId ->
+                        !PartitionAssignment.selectPartitions(
+                                jobId, List.of(0), 256, ADDRESSES, "a:1")
+                            .isEmpty())
                 .count())
         .isBetween(250L, 350L);
   }

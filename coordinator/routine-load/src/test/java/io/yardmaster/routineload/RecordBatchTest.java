@@ -1,11 +1,11 @@
 package io.yardmaster.routineload;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
 import io.yardmaster.routineload.RecordBatch.Range;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RecordBatchTest {
   @Test

@@ -105,8 +105,10 @@ class StreamReplayTest extends ReplayTestBase {
     commitBatches(defineBatch("0", 7, 8));
     markVisible(unfinishedId, image.journalIndex());
 
-    assertThat(getTransactionStore(image).getTransaction(visibleId).getState()).isEqualTo(TransactionState.UNKNOWN);
-    assertThat(getTransactionStore(image).getTransaction(unfinishedId).getState()).isEqualTo(TransactionState.VISIBLE);
+    assertThat(getTransactionStore(image).getTransaction(visibleId).getState())
+        .isEqualTo(TransactionState.UNKNOWN);
+    assertThat(getTransactionStore(image).getTransaction(unfinishedId).getState())
+        .isEqualTo(TransactionState.VISIBLE);
     assertThat(commit(first).getAbortCause()).isEqualTo(AbortCause.JOB_CHANGED);
   }
 

@@ -101,6 +101,10 @@ class PrivilegeTest {
       PAUSE JOB 1
       RESUME JOB 1
       CANCEL JOB 1
+      CREATE ROUTINE LOAD feed ON open FROM KAFKA ()
+      ALTER ROUTINE LOAD FOR other.feed FROM KAFKA ()
+      STOP ROUTINE LOAD FOR other.feed
+      SHOW ROUTINE LOAD FROM other
       SHOW ALL GRANTS
       SHOW GRANTS FOR root
       SHOW ROLES
