@@ -39,17 +39,19 @@ Trackers write to Kafka, and [the connector](kafka-connector.md) loses rows at i
 |---|---|---|---|
 | 250,000 rows/s, 12 partitions, 24 buckets, 6 nodes | 300 / 1,305 | 2.9 | A batch's mean: parse 11 ms, forward 11, queue 14, rate limiter 77, write 41, commit 10, publish 11 |
 | 1,000 jobs of 10 records/s into 50 tables, 4 nodes | 2,957 / 5,908 | 6.6 | 104 to 144 threads and 366 descriptors in each coordinator. A batch spent 1,681 ms before its commit began. |
+| The same with shared lookups and `BatchPacer`, which were not measured apart | 476 / 2,124 | 7.3 | 38 ms before the commit began; 109 ms in the rate limiter |
+| 535,000 rows/s, 12 partitions, 48 buckets, 15 nodes | 1,331 / 3,951 | 3.9 | The nodes took 3.9 cores, beside the broker and the producers. Parse 52 ms, forward 55, queue 44, rate limiter 40, write 149, commit 32, publish 47, with the cold first half |
 
 **Wrong guess:** that a lookup of the topic's id costs a millisecond. The admin client sends one request at a time to a broker, so 333 jobs queued behind each other. Waiting lookups now share a request, and `BatchPacer`
 spaces small batches more widely when many jobs have records.
 
 ## Tests
 
-`RoutineLoadFaultTest` pauses and kills the master, a follower, brokers and a node, and pauses and resumes a job, while it checks that every read shows a growing prefix of each partition, each record once.
+`RoutineLoadFaultTest` pauses and kills the master, a follower, brokers and a node, and pauses and resumes a job, while it checks that every read shows a growing prefix of each partition, each record once. No defect was injected to check that it can fail.
 
 ## Not done
 
-- **The goal of 500 ms at p99 is not met.** While a group waits for the rate limiter, the later records of its partitions cannot join it, so a record can wait twice. Ordered forwards would allow a second batch of a partition into the same group.
+- **The goal of 500 ms at p99 is not met on these 12 cores, and was not measured on 32.** At 535,000 rows a second, every phase but the rate limiter took 3 to 5 times as long as at 250,000, which suggests a lack of CPU. Also, while a group waits for the rate limiter, the later records of its partitions cannot join it, so a record can wait twice. Ordered forwards would allow a second batch of a partition into the same group.
 - Batches share transactions only within a table.
 - A recovery always pauses the job, and the operator must find the offsets. A [commit log](commit-logs.md) with the offsets could prove them, for three more rowsets in each transaction.
 - A consumer's fetch responses and the records of one poll are bounded by counts, and are not reserved before they arrive.
