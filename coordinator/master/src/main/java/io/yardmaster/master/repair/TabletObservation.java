@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.protocol.RowsetInfo;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.UnfinishedWrite;
@@ -41,6 +42,14 @@ record TabletObservation(
         .mapToLong(ReplicaInfo::getSizeBytes)
         .max()
         .orElse(0);
+  }
+
+  /** Returns the size of the rowsets of {@code source} that end after {@code version}. */
+  long getSizeBytesAfter(Replica source, long version) {
+    return findInfo(source).orElseThrow().getRowsetsList().stream()
+        .filter(rowset -> rowset.getEndVersion() > version)
+        .mapToLong(RowsetInfo::getSizeBytes)
+        .sum();
   }
 
   /** Returns whether {@code replica} was observed, and may hold its rowset of {@code write}. */

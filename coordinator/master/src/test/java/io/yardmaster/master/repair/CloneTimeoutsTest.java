@@ -24,7 +24,7 @@ class CloneTimeoutsTest {
     timeouts.recordSuccess(createAttempt(0), Duration.ofSeconds(15));
 
     assertThat(createAttempt(2).timeout()).hasSeconds(20);
-    assertThat(timeouts.createAttempt(new TabletKey(1, 2), NODE_ID + 1, 0).timeout())
+    assertThat(timeouts.createAttempt(new TabletKey(1, 2), NODE_ID + 1, 0, 0).timeout())
         .hasSeconds(10);
   }
 
@@ -36,7 +36,18 @@ class CloneTimeoutsTest {
     assertThat(createAttempt(0).timeout()).hasSeconds(20);
   }
 
+  @Test
+  void allowsTimeForWholeReplicaOnlyAfterTimeoutOfGap() {
+    TabletKey tablet = new TabletKey(2, 0);
+    CloneTimeouts.Attempt first = timeouts.createAttempt(tablet, NODE_ID + 1, 4 << 20, 4L << 30);
+    timeouts.recordTimeout(first);
+
+    assertThat(first.timeout()).hasSeconds(12);
+    assertThat(timeouts.createAttempt(tablet, NODE_ID + 1, 4 << 20, 4L << 30).timeout())
+        .hasSeconds(2 * (10 + 2048));
+  }
+
   private CloneTimeouts.Attempt createAttempt(int bucket) {
-    return timeouts.createAttempt(new TabletKey(1, bucket), NODE_ID, /* sizeBytes= */ 0);
+    return timeouts.createAttempt(new TabletKey(1, bucket), NODE_ID, /* gapBytes= */ 0, /* replicaBytes= */ 0);
   }
 }

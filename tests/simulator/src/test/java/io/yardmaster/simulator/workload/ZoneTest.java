@@ -1,5 +1,11 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.engine.vector.BatchBuilder;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -73,6 +79,21 @@ class ZoneTest extends ScriptedFixture {
   }
 
   @Test
+  void catchesUpAllNodesOfZoneAtOnce() {
+    assignZones();
+    createTableOnExistingNodes(3, /* bucketCount= */ 600);
+    loseZone(0);
+    loadEveryBucket();
+    listZoneNodes(0).forEach(node -> node.setCloneDelay(Duration.ofSeconds(1)));
+
+    listZoneNodes(0).forEach(NodeHost::startIfDead);
+    scheduler.runFor(Duration.ofSeconds(45));
+
+    // Each node has 6 clone slots, so one node at a time would take 100 s.
+    assertThat(getRepairStatus().getFinishedCloneCount()).isEqualTo(600);
+  }
+
+  @Test
   void givesLastNodeOfReturningZoneNewGracePeriod() {
     createTableInZones();
     List<Tablet> tablets = listTablets();
@@ -135,6 +156,16 @@ class ZoneTest extends ScriptedFixture {
     assertUsesAllZones(cluster.getCommittedImage().getPartition(partitionId).layout().getTablets());
     scheduler.runFor(SETTLE_TIME.multipliedBy(2));
     assertEachTabletUsesAllZones();
+  }
+
+  private void loadEveryBucket() {
+    Table table = cluster.getCommittedImage().getTableOf(getPartition());
+    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
+    LongStream.range(0, 20_000).forEach(key -> rows.appendValues(0L, key, key));
+    try (Load load = getServices().loads().beginLoad(LoadRequest.builder(table, "root").setLabel("all").build())) {
+      load.appendRows(rows.build());
+      assertThat(getResult(load.commit()).state()).isEqualTo(TransactionState.VISIBLE);
+    }
   }
 
   private void createTableInZones() {
