@@ -1,5 +1,7 @@
 package io.yardmaster.cluster.topology;
 
+import io.yardmaster.metadata.ReplicaIndex;
+import java.util.function.Function;
 import com.google.common.collect.Maps;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
@@ -54,6 +56,7 @@ public final class NodeProber {
 
   private final ClusterTopology topology;
   private final Supplier<MetadataImage> imageSupplier;
+  private final Function<MetadataImage, ReplicaIndex> replicaIndexer;
   private final StallDetectingStorageClient storageClient;
   private final EventLoop loop;
 
@@ -77,10 +80,12 @@ public final class NodeProber {
   public NodeProber(
       ClusterTopology topology,
       Supplier<MetadataImage> imageSupplier,
+      Function<MetadataImage, ReplicaIndex> replicaIndexer,
       StorageClient storageClient,
       EventLoop loop) {
     this.topology = topology;
     this.imageSupplier = imageSupplier;
+    this.replicaIndexer = replicaIndexer;
     this.storageClient = new StallDetectingStorageClient(storageClient, loop);
     this.loop = loop;
   }
@@ -236,13 +241,21 @@ public final class NodeProber {
     reachesMajorities =
         nodeIds.isEmpty()
             || (nodeIds.size() * 2 <= liveNodeCount
-                && image.partitions().values().stream()
-                    .noneMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
+                && !hasTabletWithoutMajority(image, nodeIds));
     // After one more round, the status shows whether this coordinator is the only one affected.
     boolean isolated = !reachedMajorities && !reachesMajorities && hasConnectedPeer();
     topology.updateReachability(
         nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList(),
         isolated);
+  }
+
+  private boolean hasTabletWithoutMajority(MetadataImage image, LongSet unreachableNodeIds) {
+    ReplicaIndex index = replicaIndexer.apply(image);
+    return unreachableNodeIds
+        .longStream()
+        .flatMap(nodeId -> index.listPartitionIds(nodeId).longStream())
+        .distinct()
+        .anyMatch(id -> lacksMajority(index.getImage().getPartition(id).layout(), unreachableNodeIds));
   }
 
   /** Without such a peer, a fault of the nodes would make every coordinator unready. */

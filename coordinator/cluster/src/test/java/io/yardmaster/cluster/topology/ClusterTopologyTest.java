@@ -1,5 +1,6 @@
 package io.yardmaster.cluster.topology;
 
+import io.yardmaster.metadata.ReplicaIndex;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class ClusterTopologyTest {
           .plus(3L, createNode(3, "host2:9060", "rack"));
   private final ClusterTopology topology = new ClusterTopology(this::createImage, loop);
   private final NodeProber prober =
-      new NodeProber(topology, this::createImage, this::callNode, loop);
+      new NodeProber(topology, this::createImage, ReplicaIndex.EMPTY::withImage, this::callNode, loop);
 
   @Test
   void findsNodesOfOwnZoneOnlyIfCoordinatorHasZone() {
