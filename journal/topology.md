@@ -24,10 +24,9 @@ at feature level 3, because any coordinator of either release accepts a forwarde
 | `Topology` (`ClusterTopology`) | Source | Asked by |
 |---|---|---|
 | `isAlive` | The master's status, every 250 ms | Replica writes, `PartitionGuard`, scans, the replica check, the console |
-| `getHealth` | That, and `penalizeNode` after a failed or slow scan | `ReplicaSelector`, `RemoteFragment` |
+| `getHealth` | That, and `penalizeNode` after a failed or slow scan, or failed probes | `ReplicaSelector`, `RemoteFragment` |
 | `getUnreachableAddresses`, `isIsolated` | `NodeProber` | Readiness, peers' probes, alerts |
-| `getLocation`, `FailureDomain` | The journaled node; all nodes are in one zone | Placement and repair use `FailureDomain`, on the image that they plan with |
-| `getLatencyNanos` | Round trips of the existing probes | No policy yet |
+| `isInOwnZone`, `FailureDomain` | The journaled node, and the coordinator's setting | `ReplicaSelector`. Placement and repair use `FailureDomain`, on the image that they plan with. |
 
 `NodeProber` is the former `NodeReachability` with the heartbeat's probes of dead nodes. It and `StallDetectingStorageClient` only measure: no consumer reads them.
 
@@ -79,8 +78,5 @@ All but the second have [since been built](query-owners.md).
 
 **Topology**
 
-1. **Zones.** Journal one in `StorageNode`, return it from `FailureDomain.ZONE`, and weigh it in `FailureDomains`, which ignores zones. A coordinator needs a setting for its own.
-2. **Latency.** Each second, 32 nodes are probed, so among 1,000 a node's average follows a change only within minutes, and it includes no scan queue. That suffices to tell zones apart.
-   `ScanMeter` has [samples of real scans](heat-placement.md#scans), by which replicas are chosen. Timeouts could be multiples of them.
-3. **One health for reads and writes.** Only scans penalize nodes or avoid penalized ones, and replica selection does not avoid an unreachable node until a scan on it fails.
-4. **A lost zone** is many dead nodes with one location. Detect it in `NodeMonitor.isExpired`, which is what starts the copies.
+[Zones](zones.md) are built, and a node that fails its probes is now avoided before a scan fails on it. The probes' latency was removed, because no policy read it: among 1,000 nodes it followed a change only within minutes,
+and `ScanMeter` has [samples of real scans](heat-placement.md#scans). Writes still read only `isAlive`, since they go to every replica.

@@ -107,7 +107,12 @@ public final class Master implements LeadershipListener {
         new MetadataDigester(environment.stateMachine(), environment.backgroundExecutor());
     ClusterTopology topology = new ClusterTopology(metadata::getImage, loop);
     NodeProber prober =
-        new NodeProber(topology, metadata::getImage, environment.stateMachine()::getReplicaIndex, environment.storageClient(), loop);
+        new NodeProber(
+            topology,
+            metadata::getImage,
+            environment.stateMachine()::getReplicaIndex,
+            environment.storageClient(),
+            loop);
     CoordinatorHeartbeat heartbeat =
         new CoordinatorHeartbeat(
             settings, channel, metadata, topology, prober, digester, isServing);

@@ -1,13 +1,12 @@
 package io.yardmaster.cluster.topology;
 
-import io.yardmaster.metadata.ReplicaIndex;
-import java.util.function.Function;
 import com.google.common.collect.Maps;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.Plan;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -240,8 +240,7 @@ public final class NodeProber {
     boolean reachedMajorities = reachesMajorities;
     reachesMajorities =
         nodeIds.isEmpty()
-            || (nodeIds.size() * 2 <= liveNodeCount
-                && !hasTabletWithoutMajority(image, nodeIds));
+            || (nodeIds.size() * 2 <= liveNodeCount && !hasTabletWithoutMajority(image, nodeIds));
     // After one more round, the status shows whether this coordinator is the only one affected.
     boolean isolated = !reachedMajorities && !reachesMajorities && hasConnectedPeer();
     topology.updateReachability(
@@ -255,7 +254,8 @@ public final class NodeProber {
         .longStream()
         .flatMap(nodeId -> index.listPartitionIds(nodeId).longStream())
         .distinct()
-        .anyMatch(id -> lacksMajority(index.getImage().getPartition(id).layout(), unreachableNodeIds));
+        .anyMatch(
+            id -> lacksMajority(index.getImage().getPartition(id).layout(), unreachableNodeIds));
   }
 
   /** Without such a peer, a fault of the nodes would make every coordinator unready. */

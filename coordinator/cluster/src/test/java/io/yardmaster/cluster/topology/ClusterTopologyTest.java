@@ -1,6 +1,5 @@
 package io.yardmaster.cluster.topology;
 
-import io.yardmaster.metadata.ReplicaIndex;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.ReplicaIndex;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
@@ -35,7 +35,8 @@ class ClusterTopologyTest {
           .plus(3L, createNode(3, "host2:9060", "rack"));
   private final ClusterTopology topology = new ClusterTopology(this::createImage, loop);
   private final NodeProber prober =
-      new NodeProber(topology, this::createImage, ReplicaIndex.EMPTY::withImage, this::callNode, loop);
+      new NodeProber(
+          topology, this::createImage, ReplicaIndex.EMPTY::withImage, this::callNode, loop);
 
   @Test
   void findsNodesOfOwnZoneOnlyIfCoordinatorHasZone() {

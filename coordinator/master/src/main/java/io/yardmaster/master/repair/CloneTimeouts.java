@@ -29,10 +29,12 @@ final class CloneTimeouts {
   private final Map<Long, Integer> factorsByNodeId = new HashMap<>();
 
   /**
-   * No order ends a clone whose source has gone silent, and loads may be waiting for it. So the first
-   * attempt has time only for {@code gapBytes}, although a node may copy {@code replicaBytes} (C2).
+   * No order ends a clone whose source has gone silent, and loads may be waiting for it. So the
+   * first attempt has time only for {@code gapBytes}, although a node may copy {@code replicaBytes}
+   * (C2).
    */
-  Attempt createAttempt(TabletKey tablet, long destinationNodeId, long gapBytes, long replicaBytes) {
+  Attempt createAttempt(
+      TabletKey tablet, long destinationNodeId, long gapBytes, long replicaBytes) {
     long sizeBytes = factorsByTablet.containsKey(tablet) ? replicaBytes : gapBytes;
     int factor =
         Math.max(

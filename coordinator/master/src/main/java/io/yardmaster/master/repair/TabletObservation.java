@@ -1,10 +1,10 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.protocol.RowsetInfo;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.RowsetInfo;
 import java.util.Map;
 import java.util.Optional;
 

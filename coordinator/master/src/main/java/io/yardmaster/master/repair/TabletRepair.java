@@ -383,7 +383,9 @@ final class TabletRepair {
     long sourceNodeId = clone.source().nodeId();
     long destinationNodeId = clone.destination().nodeId();
     long sizeBytes = observation.findInfo(clone.source()).orElseThrow().getSizeBytes();
-    long gapBytes = observation.getSizeBytesAfter(clone.source(), observation.getContiguousVersion(clone.destination()));
+    long gapBytes =
+        observation.getSizeBytesAfter(
+            clone.source(), observation.getContiguousVersion(clone.destination()));
     CloneReplicaRequest.Builder command =
         CloneReplicaRequest.newBuilder()
             .setTabletId(tablet.id())
@@ -403,7 +405,9 @@ final class TabletRepair {
                 sendClone(
                     partition,
                     command,
-                    context.cloneTimeouts().createAttempt(key, destinationNodeId, gapBytes, sizeBytes)));
+                    context
+                        .cloneTimeouts()
+                        .createAttempt(key, destinationNodeId, gapBytes, sizeBytes)));
   }
 
   private void sendClone(

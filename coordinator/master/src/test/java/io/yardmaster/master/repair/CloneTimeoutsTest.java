@@ -48,6 +48,7 @@ class CloneTimeoutsTest {
   }
 
   private CloneTimeouts.Attempt createAttempt(int bucket) {
-    return timeouts.createAttempt(new TabletKey(1, bucket), NODE_ID, /* gapBytes= */ 0, /* replicaBytes= */ 0);
+    return timeouts.createAttempt(
+        new TabletKey(1, bucket), NODE_ID, /* gapBytes= */ 0, /* replicaBytes= */ 0);
   }
 }

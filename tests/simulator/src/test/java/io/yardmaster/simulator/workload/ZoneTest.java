@@ -1,24 +1,24 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.ingest.LoadRequest;
-import io.yardmaster.ingest.Load;
-import io.yardmaster.engine.vector.BatchBuilder;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,7 +162,10 @@ class ZoneTest extends ScriptedFixture {
     Table table = cluster.getCommittedImage().getTableOf(getPartition());
     BatchBuilder rows = new BatchBuilder(Tables.TYPES);
     LongStream.range(0, 20_000).forEach(key -> rows.appendValues(0L, key, key));
-    try (Load load = getServices().loads().beginLoad(LoadRequest.builder(table, "root").setLabel("all").build())) {
+    try (Load load =
+        getServices()
+            .loads()
+            .beginLoad(LoadRequest.builder(table, "root").setLabel("all").build())) {
       load.appendRows(rows.build());
       assertThat(getResult(load.commit()).state()).isEqualTo(TransactionState.VISIBLE);
     }
