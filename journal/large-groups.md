@@ -28,6 +28,9 @@ one more for every three full groups a second: 192 MiB/s of rows with a heap of 
 estimates the table's rate as its own times the number of coordinators, so no call is needed. The three
 is reasoned, not tuned: it is half of the 6.7 versions a second that 48 buckets get on 15 nodes.
 
+On machines of 8 cores that rate was too high. At a third of the target, the hottest table's only owner sent twice as much as its peers, and the slowest loads spent 5 s in `forward` ([run](many-machines.md#third-run-with-owners-of-cached-queries)).
+So an owner now also takes at most 12 MiB/s for each of its cores, which is about a third of its CPU time. Nothing changes from 16 cores on.
+
 ## Measurements
 
 One table of 48 buckets, 15 default nodes, 3 coordinators of 8 GiB, loads of 5,000 rows (1 MB), and 108

@@ -13,6 +13,12 @@ final class OwnerCounts {
   /** Half of the full groups that the nodes merge at least, which leaves room for bursts. */
   private static final int FULL_GROUPS_PER_SECOND = 3;
 
+  /**
+   * Receiving and grouping these rows, and sending them to three replicas, takes about a third of a
+   * core.
+   */
+  private static final long BYTES_PER_CORE_SECOND = 12 << 20;
+
   private static final double AVERAGING_NANOS = (double) Duration.ofSeconds(4).toNanos();
   private static final int MAX_TABLE_COUNT = 1_000;
 
@@ -26,6 +32,13 @@ final class OwnerCounts {
   private final ConcurrentMap<Long, ByteRate> ratesByTableId =
       CacheBuilder.newBuilder().maximumSize(MAX_TABLE_COUNT).<Long, ByteRate>build().asMap();
 
+  private final int coreCount;
+
+  /** {@code coreCount} is that of this coordinator, which stands for the owners'. */
+  OwnerCounts(int coreCount) {
+    this.coreCount = coreCount;
+  }
+
   /**
    * Counts a load that has arrived here, and returns the owner count of its table. It assumes that
    * all {@code coordinatorCount} get as many bytes. If they get fewer, fewer of the owners are
@@ -37,6 +50,8 @@ final class OwnerCounts {
         ratesByTableId.merge(
             tableId, new ByteRate(rowBytes * 1e9 / AVERAGING_NANOS, nowNanos), ByteRate::plus);
     double tableBytesPerSecond = rate.bytesPerSecond() * coordinatorCount;
-    return 1 + (int) (tableBytesPerSecond / (FULL_GROUPS_PER_SECOND * maxGroupBytes));
+    long bytesPerOwnerSecond =
+        Math.min(FULL_GROUPS_PER_SECOND * maxGroupBytes, BYTES_PER_CORE_SECOND * coreCount);
+    return 1 + (int) (tableBytesPerSecond / bytesPerOwnerSecond);
   }
 }

@@ -24,7 +24,8 @@ public final class RendezvousOwnership implements Ownership {
   private final Predicate<String> isPeerHealthy;
   private final EventLoop clock;
   private final OwnerExchange exchange;
-  private final OwnerCounts ownerCounts = new OwnerCounts();
+  private final OwnerCounts ownerCounts =
+      new OwnerCounts(Runtime.getRuntime().availableProcessors());
 
   /** Creates an ownership that gets no assignments from a master. */
   public RendezvousOwnership(

@@ -10,7 +10,7 @@ class OwnerCountsTest {
   private static final long MIB = 1 << 20;
   private static final long MAX_GROUP_BYTES = 64 * MIB;
 
-  private final OwnerCounts counts = new OwnerCounts();
+  private OwnerCounts counts = new OwnerCounts(/* coreCount= */ 32);
   private long nowNanos;
 
   @ParameterizedTest
@@ -18,6 +18,13 @@ class OwnerCountsTest {
   void addsOwnersWithByteRateOfAllCoordinators(
       int mibPerSecond, int coordinatorCount, int expectedCount) {
     assertThat(sendLoads(1, mibPerSecond, coordinatorCount)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void addsOwnersSoonerOnSmallMachines() {
+    counts = new OwnerCounts(/* coreCount= */ 8);
+
+    assertThat(sendLoads(1, 50, 3)).isEqualTo(2);
   }
 
   @Test
