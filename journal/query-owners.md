@@ -45,6 +45,9 @@ The deltas fell by less than 2/n, because the logs keep what their budget allows
 With three coordinators on a **shared machine**, and 60 BI queries a second on 2 million rows, the two owners held 18 MB of arrangements each and made 3,600 and 4,400 advances. The third held none, and made 700.
 **Three against six coordinators on cores of their own is not measured,** so the sustained rate of G27 is open.
 
+With `--fault coordinator-kill` at scale 0.1 and 30 BI queries a second, on that machine, the worst panel p99 of 5 s was 733 ms, and the others were under 100 ms; no query failed. That is one run,
+with tables of at most 1.5 million rows. A paused owner and a new observer under traffic were not timed.
+
 ## Checks
 
 `CacheDifferentialTest` has rounds in which every table has owners, and now also compares while a coordinator is dead or paused. `QueryRoutingTest` covers fresh loads, privileges, errors, cancellation and large results.
