@@ -30,9 +30,19 @@ cluster's merge rate binds, each load waited 550 ms for the [shared delay](versi
 
 | Change | Result |
 |---|---|
-| A group of second phases waits for the table's other pre-commits, which the image lists, for 20 ms after each arrival and 62 ms in all (`ExpectedCommits`). | Ten commits, 3 ms apart, take one version in the simulator (`JournaledPrecommitTest`). |
+| A group of second phases waits for the table's other pre-commits, which the image lists, for 20 ms after each arrival and 62 ms in all (`ExpectedCommits`). | Ten commits, 3 ms apart, take one version in the simulator (`JournaledPrecommitTest`). On processes, 11 to 20% fewer groups; see below. |
 | It skips the cluster's delay once none is missing or it is full, unless another such group began shortly before its loads arrived. | Checked by `SecondPhaseDelayTest` only. **Not measured on many machines.** |
-| **Rejected:** each coordinator groups the loads that it logged, if a table's checkpoint has 4 MiB for each. Commits "Group the second phases of a large checkpoint where they were logged" and "Group a checkpoint's second phases on the table's owner again". | G21 in memory: 536 / 667 against 543 / 658, in 9 versions against 5. The fetch disappeared, but the write took as long. It may gain where one owner's network is the limit, which was not tried. |
+| **Rejected:** each coordinator groups the loads that it logged, if a table's checkpoint has 4 MiB for each. Commits "Group the second phases of a large checkpoint where they were logged" and "Group a checkpoint's second phases on the table's owner again". | G21 in memory: 536 / 667 against 543 / 658, in 9 versions against 5. The fetch disappeared, but the write took as long. It may gain where one owner's network is the limit, which was not tried; on 336 nodes the hottest table's owner does send the most. |
+
+The wait was compared in three pairs of runs on a shared machine: `--scale 0.1 --loads-per-minute 2000 --two-phase-share 0.8` at 3 to 6 MB/s, with about 1,200 second phases in the last 25 s.
+
+| | Groups of second phases | All rowsets a second | Median pre-commit; second phase | Threads that waited for a core |
+|---|---|---|---|---|
+| Without | 597, 509, 582 | 907, 779, 917 | 337, 218, 532; 218, 169, 269 | 6, 3, 6 |
+| With | 477, 438, 520 | 834, 779, 902 | 604, 345, 1,366; 467, 227, 657 | 16, 7, 23 |
+
+**These runs say nothing reliable about latency.** Each was slower with the wait, but so were its pre-commits, which the change does not touch; other work took more of the machine, and the cluster's own CPU time was within a fifth.
+The median group waited 22 to 51 ms instead of 0. Rowsets fell by only 0 to 8%. Repeat the comparison on an idle machine, and where the cluster's delay is in effect.
 
 Wrong guesses: that one owner, or the node's one thread for each connection, limited G21; and that reading the log back mattered. With three owners, and so three connections to each node, the write did not get shorter.
 
