@@ -62,7 +62,7 @@ The statement took 22 to 30 ms, including the start of the `mysql` client. Inser
 
 `LiveChangeModelTest` applies the same writes to an altered table, and to one that has the widest type from the start. It widens three times, and also reorders the columns and changes the replica and bucket counts:
 within a load's body, within that of a two-phase load, and between the phases. It does so for three sizes, whole and partial rows, and five kinds of column, which makes 21 cases.
-Each then merges the generations by a rewrite. Two cases run by default. All 21 passed once, before the rewrite and the new order of branches were added.
+Each then merges the generations by a rewrite. Two cases run by default. The tag `long` has all 21, which took 250 s on a shared machine.
 
 Three defects were injected, one at a time, into a run of those two cases:
 
