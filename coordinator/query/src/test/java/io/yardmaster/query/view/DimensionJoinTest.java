@@ -1,5 +1,7 @@
 package io.yardmaster.query.view;
 
+import io.yardmaster.resultcache.view.ViewState;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,28 @@ class DimensionJoinTest {
 
     assertThat(shipments.views.takeJoinWorkingBytes()).isLessThan(firstBytes / 50);
     assertThat(shipments.views.getScanCount() + owners.views.getScanCount()).isEqualTo(2);
+  }
+
+  /** The first query after a compaction reads the joins of its parts, and the next one its own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+  void answersAcrossACompactionOfTheFacts(String join) {
+    loadTables(40_000, 40_000);
+    String sql =
+        "SELECT o_status, id, COUNT(*), SUM(price) FROM shipments %s %s ON grams = o_id GROUP BY 1, 2"
+            .formatted(join, OWNERS);
+    checkQuery(uniqueCatalog, shipments, sql, 0);
+    shipments.applyChange(shipments.getRows().subList(0, 8_000), shipments.generateRows(12_000));
+    checkQuery(uniqueCatalog, shipments, sql, 0);
+
+    List<UnaryOperator<ViewState>> rewrites = shipments.views.runCompactions();
+    assertThat(rewrites).isNotEmpty();
+    rewrites.forEach(shipments.views::rewriteStates);
+
+    for (int step = 0; step < 3; step++) {
+      checkQuery(uniqueCatalog, shipments, sql, 0);
+      updateOwners(owners, owners.getRows().subList(0, 20));
+    }
   }
 
   @Test

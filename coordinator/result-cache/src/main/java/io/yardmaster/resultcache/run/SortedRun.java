@@ -36,6 +36,10 @@ public final class SortedRun {
   private static final int WORKING_COPIES_PER_STRING = 3;
 
   private final Object identity = new Object();
+
+  /** Those of the runs whose sum this is, if a compaction has produced it. */
+  private final List<Object> partIdentities;
+
   private final int rowCount;
 
   /** The length of the strings of all rows, which the dictionaries store only once. */
@@ -54,6 +58,7 @@ public final class SortedRun {
       int[] sortOrder,
       List<KeyColumn> keys,
       List<StoredColumn> values) {
+    partIdentities = List.of();
     this.rowCount = rowCount;
     this.stringBytes = stringBytes;
     this.sortOrder = sortOrder;
@@ -61,6 +66,16 @@ public final class SortedRun {
     this.values = List.copyOf(values);
     firstKeyEnds =
         sortOrder.length > 1 ? keys.get(sortOrder[0]).findValueEnds() : PackedLongs.EMPTY;
+  }
+
+  private SortedRun(SortedRun original, List<Object> partIdentities) {
+    this.partIdentities = partIdentities;
+    rowCount = original.rowCount;
+    stringBytes = original.stringBytes;
+    sortOrder = original.sortOrder;
+    keys = original.keys;
+    values = original.values;
+    firstKeyEnds = original.firstKeyEnds;
   }
 
   /**
@@ -159,6 +174,16 @@ public final class SortedRun {
   /** Returns an object that equals no other run's, and does not keep this run in memory. */
   public Object getIdentity() {
     return identity;
+  }
+
+  /** Returns this run, marked as the sum of {@code parts}. */
+  public SortedRun withParts(List<SortedRun> parts) {
+    return new SortedRun(this, parts.stream().map(SortedRun::getIdentity).toList());
+  }
+
+  /** Returns the {@link #getIdentity} of each run of {@link #withParts}. */
+  public List<Object> getPartIdentities() {
+    return partIdentities;
   }
 
   public int getRowCount() {

@@ -53,6 +53,10 @@ public final class DerivedData {
   static final class Values {
     private final Map<Object, Value> values = new HashMap<>();
 
+    boolean containsKey(Object key) {
+      return values.containsKey(key);
+    }
+
     /** Each key must always be used with the same type of value. */
     @SuppressWarnings("unchecked")
     <T> T getOrCompute(Object key, Supplier<T> computation, ToLongFunction<T> byteCounter) {
@@ -61,6 +65,15 @@ public final class DerivedData {
       long byteCount = known == null ? byteCounter.applyAsLong(content) : known.byteCount();
       values.put(key, new Value(content, byteCount, 0));
       return content;
+    }
+
+    /** Requires {@link #containsKey}. */
+    Optional<SortedRun> getRun(Object key) {
+      return getOrComputeRun(
+          key,
+          () -> {
+            throw new IllegalStateException("No run has key=" + key);
+          });
     }
 
     Optional<SortedRun> getOrComputeRun(Object key, Supplier<Optional<SortedRun>> computation) {

@@ -1,5 +1,11 @@
 package io.yardmaster.resultcache.view;
 
+import com.google.common.collect.Iterables;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.engine.EngineException;
@@ -42,6 +48,9 @@ public record JoinLookup(
       @Nullable List<@Nullable Object> unmatchedAttributes) {}
 
   private record RunPair(Object factRun, @Nullable Object dimensionRun) {}
+
+  /** The key of the future of a join that one query computes while others go on. */
+  private record PendingPair(RunPair pair) {}
 
   /**
    * Returns the attributes, the facts' other groups and the calls, with one row for each group.
@@ -90,10 +99,7 @@ public record JoinLookup(
         }
         RunJoiner joiner = new RunJoiner(view, columns, unmatchedAttributes, memory);
         joinedStates.add(
-            new ViewState(
-                view,
-                derivedData.useValues(
-                    key, values -> joinStates(read.state(), dimensionStates, joiner, values))));
+            new ViewState(view, joinStates(read.state(), dimensionStates, joiner, derivedData, key)));
       }
       lookups.add(joined);
       states.add(joinedStates);
@@ -102,26 +108,75 @@ public record JoinLookup(
   }
 
   private List<SortedRun> joinStates(
-      ViewState facts, List<ViewState> dimension, RunJoiner joiner, DerivedData.Values values) {
+      ViewState facts,
+      List<ViewState> dimension,
+      RunJoiner joiner,
+      DerivedData derivedData,
+      JoinKey key) {
     List<SortedRun> runs = new ArrayList<>();
-    for (SortedRun factRun : facts.getRuns()) {
-      if (unmatchedAttributes != null) {
-        values
-            .getOrComputeRun(
-                new RunPair(factRun.getIdentity(), null), () -> joiner.extendRun(factRun))
-            .ifPresent(runs::add);
-      }
-      for (ViewState state : dimension) {
-        for (SortedRun dimensionRun : state.getRuns()) {
-          values
-              .getOrComputeRun(
-                  new RunPair(factRun.getIdentity(), dimensionRun.getIdentity()),
-                  () -> joiner.joinRuns(factRun, dimensionRun))
-              .ifPresent(runs::add);
-        }
-      }
+    Map<CompletableFuture<Optional<SortedRun>>, Supplier<Optional<SortedRun>>> deferredJoins =
+        new LinkedHashMap<>();
+    try {
+      var _ =
+          derivedData.useValues(
+              key,
+              values -> {
+                PairJoiner pairs = new PairJoiner(values, runs, deferredJoins);
+                for (SortedRun factRun : facts.getRuns()) {
+                  if (unmatchedAttributes != null) {
+                    pairs.addPair(factRun, null, () -> joiner.extendRun(factRun));
+                  }
+                  for (ViewState state : dimension) {
+                    for (SortedRun run : state.getRuns()) {
+                      pairs.addPair(factRun, run.getIdentity(), () -> joiner.joinRuns(factRun, run));
+                    }
+                  }
+                }
+                return true;
+              });
+      deferredJoins.forEach((result, join) -> result.complete(join.get()));
+    } finally {
+      deferredJoins.keySet().forEach(result -> result.cancel(false));
     }
     return runs;
+  }
+
+  /**
+   * Adds the joins of pairs of runs to {@code output}. The join of a compacted run takes long, and
+   * equals the sum of those of its parts. So queries go on with these, while the first of them
+   * computes it among its {@code deferredJoins}, after its turn at the slot.
+   */
+  private record PairJoiner(
+      DerivedData.Values values,
+      List<SortedRun> output,
+      Map<CompletableFuture<Optional<SortedRun>>, Supplier<Optional<SortedRun>>> deferredJoins) {
+    void addPair(
+        SortedRun factRun, @Nullable Object dimensionRun, Supplier<Optional<SortedRun>> join) {
+      RunPair pair = new RunPair(factRun.getIdentity(), dimensionRun);
+      List<RunPair> parts =
+          Lists.transform(factRun.getPartIdentities(), part -> new RunPair(part, dimensionRun));
+      if (values.containsKey(pair) || parts.isEmpty() || !Iterables.all(parts, values::containsKey)) {
+        values.getOrComputeRun(pair, join).ifPresent(output::add);
+        return;
+      }
+      CompletableFuture<Optional<SortedRun>> pending =
+          values.getOrCompute(new PendingPair(pair), () -> deferJoin(join), _ -> 0);
+      if (pending.isDone()) {
+        values
+            .getOrComputeRun(pair, pending.isCancelled() ? join : pending::join)
+            .ifPresent(output::add);
+        return;
+      }
+      for (RunPair part : parts) {
+        values.getRun(part).ifPresent(output::add);
+      }
+    }
+
+    private CompletableFuture<Optional<SortedRun>> deferJoin(Supplier<Optional<SortedRun>> join) {
+      CompletableFuture<Optional<SortedRun>> result = new CompletableFuture<>();
+      deferredJoins.put(result, join);
+      return result;
+    }
   }
 
   private static List<Integer> findIndexes(List<Expr> expressions, List<Expr> list) {
