@@ -63,7 +63,7 @@ retractions of small runs in a left join 6, and sharing totals between filter va
 
 ## Limits
 
-- The query that first meets a compacted base joins it again, in time proportional to its rows, and others of that panel wait for it. Doing that in the compaction would hide it.
+- The query that first meets a compacted base joins it again, in time proportional to its rows, while others [go on with its parts](bi-costs.md). They still wait after a compaction of the dimension.
 - The facts' view has a row for each join key and pane. With millions of keys that is nearly a row for each fact, and its build must fit the memory for merges.
 - One large dimension for each aggregate, and no measure of its columns.
 - `GroupTotals` would also serve top groups without a join, but only joins have access to `DerivedData` so far.

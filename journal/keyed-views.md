@@ -91,5 +91,5 @@ The four that read `shipments` had 1.4 to 2.6 s, like the ordinary panels on tha
 - Arrangements are all or nothing, and the first views keep the memory. Tables that do not fit need partial state with seeks for the other keys.
 - A miss's cost is estimated, as the lower of 200 ns a row and eight times its elapsed time, because shuffles report no CPU time.
 - A state keeps the runs that a merge has replaced until its next advance, at most 2 s later, and that memory is not counted.
-- A list whose first rows keep leaving, such as the oldest shipments without a scan, uses up its reserve and waits for a pass over the arrangements. Refilling only its series would avoid that.
+- A list whose first rows keep leaving, such as the oldest shipments without a scan, is [refilled in the background](bi-costs.md) by a whole pass over the arrangements. Its depleted series alone would be cheaper.
 - Percentiles above a keyed view, `NOT IN`, full joins, other window functions, and a sliding range below a count for each key are scanned.

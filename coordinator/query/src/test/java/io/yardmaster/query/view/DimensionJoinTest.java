@@ -1,19 +1,19 @@
 package io.yardmaster.query.view;
 
-import io.yardmaster.resultcache.view.ViewState;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.resultcache.view.ViewState;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -32,7 +32,8 @@ public final class Compaction {
    * @throws EngineException if a sum overflows
    */
   public UnaryOperator<ViewState> mergeRuns() {
-    List<SortedRun> merged = definition.mergeRuns(runs, includesBase).map(run -> run.withParts(runs)).stream().toList();
+    List<SortedRun> merged =
+        definition.mergeRuns(runs, includesBase).map(run -> run.withParts(runs)).stream().toList();
     return state -> {
       List<SortedRun> newRuns = new ArrayList<>(state.getRuns());
       int start = Collections.indexOfSubList(newRuns, runs);

@@ -1,11 +1,6 @@
 package io.yardmaster.resultcache.view;
 
 import com.google.common.collect.Iterables;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.engine.EngineException;
@@ -15,7 +10,12 @@ import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,8 @@ public record JoinLookup(
         }
         RunJoiner joiner = new RunJoiner(view, columns, unmatchedAttributes, memory);
         joinedStates.add(
-            new ViewState(view, joinStates(read.state(), dimensionStates, joiner, derivedData, key)));
+            new ViewState(
+                view, joinStates(read.state(), dimensionStates, joiner, derivedData, key)));
       }
       lookups.add(joined);
       states.add(joinedStates);
@@ -128,7 +129,8 @@ public record JoinLookup(
                   }
                   for (ViewState state : dimension) {
                     for (SortedRun run : state.getRuns()) {
-                      pairs.addPair(factRun, run.getIdentity(), () -> joiner.joinRuns(factRun, run));
+                      pairs.addPair(
+                          factRun, run.getIdentity(), () -> joiner.joinRuns(factRun, run));
                     }
                   }
                 }
@@ -155,7 +157,9 @@ public record JoinLookup(
       RunPair pair = new RunPair(factRun.getIdentity(), dimensionRun);
       List<RunPair> parts =
           Lists.transform(factRun.getPartIdentities(), part -> new RunPair(part, dimensionRun));
-      if (values.containsKey(pair) || parts.isEmpty() || !Iterables.all(parts, values::containsKey)) {
+      if (values.containsKey(pair)
+          || parts.isEmpty()
+          || !Iterables.all(parts, values::containsKey)) {
         values.getOrComputeRun(pair, join).ifPresent(output::add);
         return;
       }
