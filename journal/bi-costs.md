@@ -36,7 +36,21 @@ Together, coordinators took 5.7 cores instead of 7.4, and queries 17 / 239 ms in
 
 ## At full size
 
-Not measured yet.
+With these changes and with queries routed to owners, on 32-core VMs that ran nothing else. Each row is **one run,** and the earlier build was not run beside it. Times are p50 / p99 in ms.
+
+| Scenario | Warm-up | Queries | Loads | Cores: coordinators, nodes | Core-seconds that the VM waited for its host |
+|---|---|---|---|---|---|
+| `bi`, seed 22, which had 35 / 2,659 on 22 cores | 70 s | **11 / 110;** searches 68 / 134 | 117 / 187 | 8.7, 1.4 | 241 |
+| `bi`, seed 25 | 55 s | **All 344 searches failed;** the script lost the other figures | | | 691 |
+| `bi`, seed 22 | 55 s | The script's timeout ended it before the window | | | 1,683 |
+| `selective`, seed 21, which had 4 / 30 on 6 cores after a warm-up of 60 s | 40 s | **12 / 1,534** | 256 / 2,560 | 15, 5 | 138 |
+| `single-table` at 50,000 rows/s, with 300 selective queries a second | 30 s | Panels 5 / 20; selective 5 / 18 | 130 / 201 | 4, 1.5 | 3 |
+| The same beside 200 uncached queries a second | 30 s | **Panels 538 / 1.4% failed; selective 215 / 4,816** | **3,613 / 9,050** | 18, 8.5 | 6 |
+
+- **G23 is met once the views exist, but a cold start is not reliable.** Whether the host or the shorter warm-up caused the failures is unknown. The same holds for the slow `selective` run.
+- **G25 is not met.** No uncached query finished, so their rate was far above three times the capacity, which remains unknown. The coordinators were the limit: 8 cores in request threads and 4 in the collector.
+  The likely cause, not profiled: `audit_code % N < N` is pulled up, so the cache builds a view with a row for each code and filters all of it at each query.
+- **The median load mostly waits in the phase `clusterBacklog`:** 148 ms in `selective` and 79 ms in `bi`. So the limit on versions is where to look for the slower loads beside selective queries.
 
 ## The 32 panels
 
