@@ -10,9 +10,7 @@ import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,6 +49,9 @@ public record JoinLookup(
 
   /** The key of the future of a join that one query computes while others go on. */
   private record PendingPair(RunPair pair) {}
+
+  private record DeferredJoin(
+      CompletableFuture<Optional<SortedRun>> result, Supplier<Optional<SortedRun>> join) {}
 
   /**
    * Returns the attributes, the facts' other groups and the calls, with one row for each group.
@@ -115,8 +116,7 @@ public record JoinLookup(
       DerivedData derivedData,
       JoinKey key) {
     List<SortedRun> runs = new ArrayList<>();
-    Map<CompletableFuture<Optional<SortedRun>>, Supplier<Optional<SortedRun>>> deferredJoins =
-        new LinkedHashMap<>();
+    List<DeferredJoin> deferredJoins = new ArrayList<>();
     try {
       var _ =
           derivedData.useValues(
@@ -136,9 +136,9 @@ public record JoinLookup(
                 }
                 return true;
               });
-      deferredJoins.forEach((result, join) -> result.complete(join.get()));
+      deferredJoins.forEach(deferred -> deferred.result().complete(deferred.join().get()));
     } finally {
-      deferredJoins.keySet().forEach(result -> result.cancel(false));
+      deferredJoins.forEach(deferred -> deferred.result().cancel(false));
     }
     return runs;
   }
@@ -149,9 +149,7 @@ public record JoinLookup(
    * computes it among its {@code deferredJoins}, after its turn at the slot.
    */
   private record PairJoiner(
-      DerivedData.Values values,
-      List<SortedRun> output,
-      Map<CompletableFuture<Optional<SortedRun>>, Supplier<Optional<SortedRun>>> deferredJoins) {
+      DerivedData.Values values, List<SortedRun> output, List<DeferredJoin> deferredJoins) {
     void addPair(
         SortedRun factRun, @Nullable Object dimensionRun, Supplier<Optional<SortedRun>> join) {
       RunPair pair = new RunPair(factRun.getIdentity(), dimensionRun);
@@ -178,7 +176,7 @@ public record JoinLookup(
 
     private CompletableFuture<Optional<SortedRun>> deferJoin(Supplier<Optional<SortedRun>> join) {
       CompletableFuture<Optional<SortedRun>> result = new CompletableFuture<>();
-      deferredJoins.put(result, join);
+      deferredJoins.add(new DeferredJoin(result, join));
       return result;
     }
   }
