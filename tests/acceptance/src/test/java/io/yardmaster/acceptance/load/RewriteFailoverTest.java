@@ -1,0 +1,97 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RewriteFailoverTest {
+  @Test
+  void partitionIsCopiedAgainIfItsLogDiesWithTheMaster() {
+    try (TestCluster testCluster = TestCluster.builder().setNodeCount(3).start()) {
+      LocalCluster cluster = testCluster.getCluster();
+      Member master = cluster.waitForMaster();
+      Member survivor =
+          cluster.getCoordinators().stream()
+              .filter(member -> !member.equals(master))
+              .findFirst()
+              .orElseThrow();
+      LoadDatabase database = new LoadDatabase(master.client(), survivor.client());
+      RewrittenTable table = new RewrittenTable(database);
+      database.executeSql(
+          "CREATE TABLE $db.t (id INT, day INT NOT NULL, code VARCHAR(9)) DUPLICATE KEY (id) PARTITION BY LIST (day) (PARTITION p0 VALUES IN (0)) DISTRIBUTED BY HASH (id) BUCKETS 3");
+      database.loadRows("t", "0,0,1");
+      table.startWithoutSwitch("MODIFY COLUMN code INT");
+      String jobId =
+          survivor.client().executeSql("SHOW JOBS WHERE Kind = 'REWRITE'").getFirst().get("JobId");
+      database.executeSql("PAUSE JOB " + jobId);
+      // A streamed load is never forwarded, so only the master logs it.
+      database.loadRows("t", "1,0,01\n".repeat(LoadDatabase.STREAMED_ROW_COUNT));
+      table.allowSwitch();
+
+      cluster.getProcess(master).kill();
+      cluster.waitForMaster();
+      database.executeSql("RESUME JOB " + jobId);
+
+      int rowCount = LoadDatabase.STREAMED_ROW_COUNT + 1;
+      // The first row is copied twice.
+      assertThat(table.waitForEnd()).contains("FINISHED", (rowCount + 1) + " rows copied");
+      assertThat(database.executeSql("SELECT code, count(*) FROM $db.t GROUP BY code"))
+          .containsExactly("[1, " + rowCount + "]");
+    }
+  }
+
+  @Test
+  void rewriteIsRefusedWithoutDiskSpace() {
+    try (TestCluster testCluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .putNodeSetting("disk_quota_bytes", "100000000")
+            .putNodeSetting("min_free_bytes", "1000000")
+            .putNodeSetting("report_interval", "1s")
+            .start()) {
+      LoadDatabase database = new LoadDatabase(testCluster.getClient(0), testCluster.getClient(0));
+      database.executeSql(
+          "CREATE TABLE $db.t (id INT, code STRING) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8");
+      Random random = new Random(1);
+      byte[] noise = new byte[750];
+      for (int load = 0; load < 12; load++) {
+        database.loadRows(
+            "t",
+            IntStream.range(0, 3_000)
+                .mapToObj(
+                    id -> {
+                      random.nextBytes(noise);
+                      return id + "," + Base64.getEncoder().encodeToString(noise);
+                    })
+                .collect(Collectors.joining("\n")));
+      }
+      Polling.requireWithin(
+          Duration.ofMinutes(2),
+          "the table's size",
+          () ->
+              Long.parseLong(
+                      testCluster
+                          .getClient(0)
+                          .executeSql(
+                              "SELECT DATA_LENGTH AS size FROM information_schema.tables WHERE TABLE_NAME = 't'")
+                          .getFirst()
+                          .get("size"))
+                  > 30_000_000);
+
+      assertThatThrownBy(
+              () -> database.executeSql("ALTER TABLE $db.t DISTRIBUTED BY HASH (id) BUCKETS 9"))
+          .hasMessageContaining("bytes of disk space");
+    }
+  }
+}
