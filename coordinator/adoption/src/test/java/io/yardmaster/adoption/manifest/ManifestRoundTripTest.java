@@ -101,11 +101,6 @@ class ManifestRoundTripTest {
           "UnfinishedTransaction.unmarked_columns",
           // An export cancels an unfinished rewrite. RewriteRecoveryTest has the former ids.
           "TableEntry.rewrite",
-          "Rewrite.job_id",
-          "Rewrite.definition",
-          "Rewrite.bucket_count",
-          "Rewrite.distribution",
-          "Rewrite.target_ids",
           "PartitionDefinition.rewrite_source_id",
           "PartitionDefinition.former_ids",
           "ColumnDefinition.former_ids",
