@@ -90,7 +90,7 @@ Until then replay refuses a pre-commit or a second phase with several tables, si
 to each of its *companion* partitions that the catalog lists, or the commit is refused retryably. That rule, and not the gate, stops a load that began before `CREATE INDEX`.
 A second phase must then be allowed companion writes, which its row counts ignore. Index tables count as tables of the load for its label, which is harmless because nobody can load them by name.
 
-**Rewrites.** The partition's redo log is a companion under the same rule. Each step of the copy is a commit into the new partition with a `JobUpdate` of the progress. The switch is a `ReplacePartitions` with
+**Rewrites** ([built differently](rewrites.md)). The partition's redo log is a companion under the same rule. Each step of the copy is a commit into the new partition with a `JobUpdate` of the progress. The switch is a `ReplacePartitions` with
 `expected_version` and `Command.job_updates`, under a `READ_MODIFY_WRITE` hold while the last log entries are applied. If the lease ends first, the version check refuses it, and it is tried again.
 
 ## Second reading

@@ -66,20 +66,37 @@ Single runs on 12 cores of a shared machine, with one coordinator and four nodes
 
 The coordinator's heap after collections stayed under 200 MiB at both sizes. The copy reads one tablet at a time, so at 2.4 million rows a second a table of 100 billion rows takes half a day. Copying several partitions at once is the next step.
 
-P99_PLACEHOLDER
+**Beside the main job:** `benchmark --profile ci --data large --today-rows 3000000`, with 6 nodes and 3,600 tablets. The scenarios of a row ran in turn on one cluster, for 25 or 35 s each. Latencies are p50 / p99 in ms.
+
+| Loads a minute | | `steady` | `rewrite` | `steady` again |
+|---|---|---|---|---|
+| 1,200 | Loads | 24 / 57 | 26 / 66 | 22 / 90 |
+| | Queries | 11 / 182 | 12 / 742 | 9 / 72 |
+| 3,000 | Loads | 22 / 94 | 1,079 / 2,351 | 179 / 395 |
+| | Queries | 11 / 154 | 12 / 263 | 7 / 105 |
+| 3,000, with pauses | Loads | 19 / 47 | 186 / 454 | |
+| | Queries | 10 / 146 | 8 / 37 | |
+
+**The guess that a query's permit would make the job yield was wrong.** The scarce resource was the nodes' merge rate: tiny partitions make for many steps, each with a rowset on every tablet, about 270 a second in all.
+At 3,000 loads a minute the nodes are already behind, which the second `steady` shows, and loads then waited for that backlog. Now each step is followed by a pause of four times the cluster's delay.
+That brought the loads to about the level of the second `steady`, and the rewrites in the window from 8 to 1.
+
+The queries' p99 misses the goal in the first row. The probable cause is that panels scan a successor until its cache entries are built again; it was not profiled.
 
 ## Evidence
 
 - `RewriteInterleavingTest` starts and switches a rewrite between any two steps of five kinds of load: 64 cases.
 - `RewriteDifferentialTest` compares five tables with twins that are never rewritten, after random loads, pre-commits, updates, deletes and partition DDL, also through an index and with repeated panels.
-- `benchmark --scenario random-faults --rewrites`, seed 8, ran 100 s with 2,296 loads, 2 two-phase writers and 19 faults. It had no violation in 5,334 verified answers, and no job failed.
+- `benchmark --scenario random-faults --rewrites`, seed 8, ran 100 s with 2,296 loads, 2 two-phase writers and 21 faults. It had no violation in 5,334 verified answers, and no job failed.
   With the faults that destroy disks, the first run never got past its replica audit. That reads only the nodes, and so takes a replaced tablet for an unrepaired one; `--rewrites` omits those faults.
 
-MUTANTS_PLACEHOLDER
+Four defects were put in together, and each failed the test aimed at it: logged rows applied to uncopied buckets, pre-commits switched unchecked, labels that ignore successors, and keys converted without the round trip.
+`RewriteFailoverTest` kills the master with the only log of a load, and `RewriteRecoveryTest` commits a pre-commit from before a rewrite after the loss of the journal.
 
 ## Not done
 
 - Deleted keys are not copied, so such a table with a sequence column needs `discard_deleted_keys`. Cloning a tablet into a replica whose schema has another delete marker might reveal them: C1 compares only the keys. It was not tried.
+- The successor starts without cache entries and indexes, although a change of buckets alters no answer.
 - Each change of the column list costs the target a version, as it does the source. A partition that alternates lists at the nodes' highest version rate may never be caught up with.
 - A logged `DELETE` whose condition has no exact form in the new type, or would take over 16 MiB on the nodes, restarts its partition.
 - The simulator runs no rewrite, and none has run beside the loss of a disk or beside the real Flink connector.

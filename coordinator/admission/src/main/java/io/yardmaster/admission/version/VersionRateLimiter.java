@@ -170,6 +170,11 @@ public final class VersionRateLimiter {
     clusterDelayNanos = (long) (delaySeconds * 1e9);
   }
 
+  /** Returns the delay of the master's {@link ClusterBacklog}. Thread-safe. */
+  public Duration getClusterDelay() {
+    return Duration.ofNanos(clusterDelayNanos);
+  }
+
   /** Returns the nodes on which a merge was overdue since the last call. */
   public Set<Long> takeBackloggedNodeIds() {
     Set<Long> nodeIds = ImmutableSortedSet.copyOf(backloggedNodeIds);

@@ -33,6 +33,7 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
 
   private static final int MAX_TARGETS_PER_COMMAND = 16;
   private static final int MAX_RESTART_COUNT = 50;
+  private static final int BACKLOG_DELAY_FACTOR = 4;
   private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
   private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration DISK_POLL_INTERVAL = Duration.ofSeconds(2);
@@ -154,7 +155,12 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
               .setCopiedBucketCount(endBucket));
       progress.commitRows(writer);
     }
-    return Duration.ZERO;
+    // A step adds a rowset to every tablet of its target, and loads would wait for their merging.
+    return services
+        .getTransactions()
+        .limiter()
+        .getClusterDelay()
+        .multipliedBy(BACKLOG_DELAY_FACTOR);
   }
 
   /**
