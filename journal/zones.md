@@ -17,7 +17,7 @@ a third of the warehouse onto the two zones that already carry all traffic. The 
 | New partitions get three replicas in the live zones | The third on a dead node | They survive one more failure. The rebalancer later moves one replica, which holds only versions of the outage. Such a placement is not reused. |
 | Only small tablets are read in the coordinator's zone | All | Coordinators in three zones would put every replica into the page cache, which [has collapsed before](replica-choice.md#one-preferred-replica). The gain is not measured: we had no zones with a delay. |
 
-A tablet whose majority was in the lost zone, as with two zones, accepts no load until the zone returns or is decommissioned.
+A tablet without a majority outside the lost zone [gets one back](bugs/lost-zone-blocks-loads.md) after the grace period.
 
 **"Only the versions written meanwhile" holds only within `stale_rowset_retention`.** After that, if the source has merged the first missing version with an earlier one, the node copies the whole replica (C2).
 No order keeps a boundary between rowsets, short of stopping the partition's compaction. Tablets without a write are never copied.

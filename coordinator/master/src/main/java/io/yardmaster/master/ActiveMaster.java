@@ -165,6 +165,7 @@ final class ActiveMaster implements MemberService {
             .addAllNodes(nodes.listStatuses())
             .setRepair(
                 repairs.getStatus().toBuilder()
+                    .setLostZoneCount(nodes.getLostZoneCount())
                     .addAllAlerts(Iterables.limit(masterContext.getAlerts(), MAX_LISTED_ALERTS)));
     if (masterContext.getImage().supports(Feature.PARTITION_HEAT)) {
       cluster.setHeat(heatBalancer.getStatus()).addAllLastMoves(repairs.listLastMoves());

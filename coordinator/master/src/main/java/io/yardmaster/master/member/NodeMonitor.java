@@ -39,7 +39,7 @@ public final class NodeMonitor {
   public NodeMonitor(MasterContext masterContext) {
     this.masterContext = masterContext;
     gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
-    // A node that was just added is not alive, but has not been found dead either.
+    // A node that has just registered is not alive yet, but has not been found dead either.
     zones =
         new ZoneMonitor(
             masterContext,
@@ -122,6 +122,17 @@ public final class NodeMonitor {
 
   public boolean isInLostZone(StorageNode node) {
     return zones.isLost(node.getZone());
+  }
+
+  public int getLostZoneCount() {
+    return zones.getLostZoneCount();
+  }
+
+  /**
+   * Returns whether a node is past its grace period, but keeps its replicas because of its zone.
+   */
+  public boolean isRetained(long nodeId) {
+    return isExpired(nodeId) && !isDraining(nodeId);
   }
 
   /**

@@ -20,7 +20,7 @@ final class MisplacedTabletFinder {
 
   private LongSet suspectPartitionIds = new LongOpenHashSet();
   private MetadataImage previousImage = MetadataImage.EMPTY;
-  private NodeStates previousStates = new NodeStates(LongSet.of(), LongSet.of());
+  private NodeStates previousStates = new NodeStates(LongSet.of(), LongSet.of(), LongSet.of());
 
   Findings findTablets(ReplicaIndex index, NodeStates nodeStates) {
     MetadataImage image = index.getImage();
@@ -62,8 +62,7 @@ final class MisplacedTabletFinder {
           }
         });
     for (long nodeId : previousImage.nodes().keySet()) {
-      if (nodeStates.isDraining(nodeId) != previousStates.isDraining(nodeId)
-          || nodeStates.isAlive(nodeId) != previousStates.isAlive(nodeId)) {
+      if (!nodeStates.hasSameState(previousStates, nodeId)) {
         suspectPartitionIds.addAll(index.listPartitionIds(nodeId));
       }
     }

@@ -3,35 +3,51 @@ package io.yardmaster.master.repair;
 import com.google.common.collect.Sets;
 import io.yardmaster.metadata.TabletLayout;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongPredicate;
 
-/** Which nodes were alive and which were draining when a scan began. Immutable. */
+/** Which nodes were alive, draining or retained when a scan began. Immutable. */
 final class NodeStates {
   private final LongSet liveNodeIds;
   private final LongSet drainingNodeIds;
+  private final LongSet retainedNodeIds;
 
   /** The nodes that are alive and not draining. */
   private final int destinationCount;
 
-  NodeStates(LongSet liveNodeIds, LongSet drainingNodeIds) {
+  NodeStates(LongSet liveNodeIds, LongSet drainingNodeIds, LongSet retainedNodeIds) {
     this.liveNodeIds = liveNodeIds;
     this.drainingNodeIds = drainingNodeIds;
+    this.retainedNodeIds = retainedNodeIds;
     destinationCount = Sets.difference(liveNodeIds, drainingNodeIds).size();
   }
 
-  boolean isAlive(long nodeId) {
-    return liveNodeIds.contains(nodeId);
+  /**
+   * Returns whether a tablet's replica on {@code nodeId} must be replaced although its zone retains
+   * it. Otherwise the tablet would accept no load for as long as the zone is lost.
+   */
+  static boolean blocksMajority(
+      long nodeId, TabletLayout layout, int bucket, LongPredicate isRetained) {
+    return isRetained.test(nodeId)
+        && !layout.hasMajority(bucket, slot -> !isRetained.test(layout.getNodeId(slot)));
   }
 
-  boolean isDraining(long nodeId) {
-    return drainingNodeIds.contains(nodeId);
+  boolean hasSameState(NodeStates other, long nodeId) {
+    return liveNodeIds.contains(nodeId) == other.liveNodeIds.contains(nodeId)
+        && drainingNodeIds.contains(nodeId) == other.drainingNodeIds.contains(nodeId)
+        && retainedNodeIds.contains(nodeId) == other.retainedNodeIds.contains(nodeId);
+  }
+
+  private boolean isDraining(TabletLayout layout, int bucket, int slot) {
+    long nodeId = layout.getNodeId(slot);
+    return drainingNodeIds.contains(nodeId)
+        || blocksMajority(nodeId, layout, bucket, retainedNodeIds::contains);
   }
 
   /** Returns whether a tablet needs another voter, whether or not it can get one. */
   boolean lacksVoter(TabletLayout layout, int bucket, int replicationFactor) {
     int voterCount = 0;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
-      voterCount +=
-          layout.isVoting(slot) && !drainingNodeIds.contains(layout.getNodeId(slot)) ? 1 : 0;
+      voterCount += layout.isVoting(slot) && !isDraining(layout, bucket, slot) ? 1 : 0;
     }
     return voterCount < replicationFactor;
   }
@@ -41,19 +57,19 @@ final class NodeStates {
    * has one, as on three nodes of which one is dead; each scan would then check every tablet.
    */
   boolean isMisplaced(TabletLayout layout, int bucket, int replicationFactor) {
-    int retainedReplicaCount = 0;
+    int remainingReplicaCount = 0;
     int freeDestinationCount = destinationCount;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       boolean isAlive = liveNodeIds.contains(layout.getNodeId(slot));
-      boolean isDraining = drainingNodeIds.contains(layout.getNodeId(slot));
+      boolean isDraining = isDraining(layout, bucket, slot);
       // A replica cannot catch up on a dead node, and an adoption can leave thousands there.
       if (!layout.isWritable(slot) || (!layout.isVoting(slot) && (isAlive || isDraining))) {
         return true;
       }
-      retainedReplicaCount += isDraining ? 0 : 1;
+      remainingReplicaCount += isDraining ? 0 : 1;
       freeDestinationCount -= isAlive && !isDraining ? 1 : 0;
     }
     return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket) > replicationFactor
-        || (retainedReplicaCount < replicationFactor && freeDestinationCount > 0);
+        || (remainingReplicaCount < replicationFactor && freeDestinationCount > 0);
   }
 }

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Scans the image off the event loop for what no report shows: unfinished replica changes, replicas
@@ -68,10 +69,11 @@ public final class PlacementScanner {
     ReplicaIndex index = masterContext.getReplicaIndex();
     MetadataImage image = index.getImage();
     long startNanos = masterContext.nanoTime();
-    LongSet drainingNodeIds =
-        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isDraining).toList());
-    LongSet liveNodeIds =
-        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isAlive).toList());
+    NodeStates nodeStates =
+        new NodeStates(
+            selectNodeIds(image, nodes::isAlive),
+            selectNodeIds(image, nodes::isDraining),
+            selectNodeIds(image, nodes::isRetained));
     Optional<Rebalancer.ClusterView> rebalancerView =
         Optional.of(
                 new Rebalancer.ClusterView(
@@ -89,7 +91,7 @@ public final class PlacementScanner {
     previousWrittenRowCount = writtenRowCount;
     previousImage = image;
     masterContext.computeInBackground(
-        () -> scanImage(index, liveNodeIds, drainingNodeIds, rebalancerView, startNanos),
+        () -> scanImage(index, nodeStates, rebalancerView, startNanos),
         scan -> {
           placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
           dropDecommissionedNodes(scan.replicaCounts());
@@ -102,6 +104,10 @@ public final class PlacementScanner {
                 masterContext.schedule(INTERVAL, this::scanCluster);
               });
         });
+  }
+
+  private static LongSet selectNodeIds(MetadataImage image, Predicate<Long> predicate) {
+    return new LongOpenHashSet(image.nodes().keySet().stream().filter(predicate).toList());
   }
 
   /** Placement evens out the nodes by itself while many partitions are being created. */
@@ -123,12 +129,10 @@ public final class PlacementScanner {
 
   private ScanResult scanImage(
       ReplicaIndex index,
-      LongSet liveNodeIds,
-      LongSet drainingNodeIds,
+      NodeStates nodeStates,
       Optional<Rebalancer.ClusterView> rebalancerView,
       long seed) {
-    MisplacedTabletFinder.Findings findings =
-        finder.findTablets(index, new NodeStates(liveNodeIds, drainingNodeIds));
+    MisplacedTabletFinder.Findings findings = finder.findTablets(index, nodeStates);
     return new ScanResult(
         findings.misplacedTablets(),
         findings.underReplicatedCount(),

@@ -3,6 +3,7 @@ package io.yardmaster.master.repair;
 import com.google.common.collect.Comparators;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -58,7 +59,12 @@ final class RepairNodeView implements TabletState.NodeView {
 
   @Override
   public boolean isDraining(long nodeId) {
-    return context.nodes().isDraining(nodeId) || (move != null && move.sourceNodeId() == nodeId);
+    Partition partition = context.masterContext().getImage().partitions().get(key.partitionId());
+    return context.nodes().isDraining(nodeId)
+        || (move != null && move.sourceNodeId() == nodeId)
+        || (partition != null
+            && NodeStates.blocksMajority(
+                nodeId, partition.layout(), key.bucket(), context.nodes()::isRetained));
   }
 
   @Override

@@ -64,15 +64,20 @@ class IncrementalScanTest {
     MisplacedTabletFinder finder = new MisplacedTabletFinder();
     LongSet liveNodeIds = LongOpenHashSet.toSet(LongStream.rangeClosed(1, NODE_COUNT));
     LongSet drainingNodeIds = new LongOpenHashSet();
+    LongSet retainedNodeIds = new LongOpenHashSet();
     int findingCount = 0;
     for (MetadataImage image : images) {
-      LongSet changedIds = random.nextBoolean() ? liveNodeIds : drainingNodeIds;
+      LongSet changedIds =
+          List.of(liveNodeIds, drainingNodeIds, retainedNodeIds).get(random.nextInt(3));
       long nodeId = random.nextLong(1, NODE_COUNT + 1);
       if (!changedIds.remove(nodeId)) {
         changedIds.add(nodeId);
       }
       NodeStates states =
-          new NodeStates(new LongOpenHashSet(liveNodeIds), new LongOpenHashSet(drainingNodeIds));
+          new NodeStates(
+              new LongOpenHashSet(liveNodeIds),
+              new LongOpenHashSet(drainingNodeIds),
+              new LongOpenHashSet(retainedNodeIds));
       ReplicaIndex index = stateMachine.getReplicaIndex(image);
 
       MisplacedTabletFinder.Findings findings = finder.findTablets(index, states);

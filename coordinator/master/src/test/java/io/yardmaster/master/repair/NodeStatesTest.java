@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NodeStatesTest {
-  private final NodeStates withoutSpareNode = new NodeStates(LongSet.of(0, 1), LongSet.of(2));
-  private final NodeStates withSpareNode = new NodeStates(LongSet.of(0, 1, 3), LongSet.of(2));
+  private final NodeStates withoutSpareNode =
+      new NodeStates(LongSet.of(0, 1), LongSet.of(2), LongSet.of());
+  private final NodeStates withSpareNode =
+      new NodeStates(LongSet.of(0, 1, 3), LongSet.of(2), LongSet.of());
 
   @Test
   void reportsTabletThatNeedsReplicaOnlyIfNodeCanTakeIt() {

@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.cluster.proto.RepairStatus;
-import io.yardmaster.cluster.topology.ZoneStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -26,10 +25,7 @@ record ClusterGauges(ClusterContext cluster) {
     addStatusGauge(
         "zones.lost",
         "Zones in which most storage nodes are dead",
-        () ->
-            ZoneStatus.listZones(getImage().nodes().values(), cluster.topology()::isAlive).stream()
-                .filter(ZoneStatus::isLost)
-                .count());
+        () -> getRepair().getLostZoneCount());
     addStatusGauge(
         "highest.rowsets",
         "Highest rowset_count of any replica",

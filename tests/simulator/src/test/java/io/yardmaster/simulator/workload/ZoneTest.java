@@ -67,6 +67,7 @@ class ZoneTest extends ScriptedFixture {
         .singleElement()
         .asString()
         .contains("3 of its 3 backends", "ALTER SYSTEM DECOMMISSION ZONE 'zone0'");
+    assertThat(getRepairStatus().getLostZoneCount()).isOne();
     restartCoordinators();
     assertThat(getRepairStatus().getFinishedCloneCount()).isZero();
     listZoneNodes(0).forEach(NodeHost::startIfDead);
@@ -83,7 +84,7 @@ class ZoneTest extends ScriptedFixture {
     assignZones();
     createTableOnExistingNodes(3, /* bucketCount= */ 600);
     loseZone(0);
-    loadEveryBucket();
+    loadEveryBucket("all");
     listZoneNodes(0).forEach(node -> node.setCloneDelay(Duration.ofSeconds(1)));
 
     listZoneNodes(0).forEach(NodeHost::startIfDead);
@@ -158,14 +159,95 @@ class ZoneTest extends ScriptedFixture {
     assertEachTabletUsesAllZones();
   }
 
-  private void loadEveryBucket() {
+  @Test
+  void restoresMajorityOfTabletsWithTwoReplicasInLostZone() {
+    assignZones();
+    loseZone(0);
+    createTableOnExistingNodes(3, BUCKET_COUNT);
+    loadEveryBucket("before");
+    assertThat(listTablets()).map(tablet -> countReplicasInZone(tablet, 1)).contains(1L, 2L);
+
+    listZoneNodes(0).forEach(NodeHost::startIfDead);
+    loseZone(1);
+
+    assertThat(listTablets()).map(tablet -> countReplicasInZone(tablet, 1)).containsOnly(1L);
+    assertThat(getRepairStatus().getPendingTabletCount()).isZero();
+    loadEveryBucket("after");
+  }
+
+  @Test
+  void acceptsLoadsAgainAfterLossOfOneOfTwoZones() {
+    assignZones();
+    listZoneNodes(2).forEach(this::decommissionNode);
+    createTableOnExistingNodes(3, BUCKET_COUNT);
+    loadEveryBucket("before");
+    scheduler.runFor(SETTLE_TIME);
+
+    loseZone(0);
+
+    assertThat(listTablets()).map(tablet -> countReplicasInZone(tablet, 0)).containsOnly(1L);
+    loadEveryBucket("after");
+  }
+
+  @Test
+  void replacesNodesOfOneZoneThatDieOneAfterTheOther() {
+    createTableInZones();
+
+    for (NodeHost node : listZoneNodes(0).subList(0, 2)) {
+      node.getProcess().kill();
+      scheduler.runFor(GRACE_PERIOD.plus(SETTLE_TIME));
+    }
+    restartCoordinators();
+
+    assertNoReplicaOn(listZoneNodes(0).subList(0, 2));
+    assertEachTabletUsesAllZones();
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
+  }
+
+  @Test
+  void usesZoneWhoseNewNodesHaveNotStarted() {
+    assignZones();
+    List<String> addresses = Stream.generate(cluster::startNewNode).limit(4).toList();
+    addresses.forEach(address -> cluster.getNode(address).getProcess().kill());
+    executeCommand(
+        Command.newBuilder()
+            .setAddNodes(
+                Command.AddNodes.newBuilder().addAllAddresses(addresses).setZone("zone0")));
+    scheduler.runFor(SETTLE_TIME);
+
+    createTableOnExistingNodes(3, BUCKET_COUNT);
+
+    assertEachTabletUsesAllZones();
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
+  }
+
+  @Test
+  void keepsReplicaOfLostZoneWhoseOtherNodesAreEmpty() {
+    assignZones();
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+    assertLoadBecomesVisible();
+    List<Tablet> tablets = listTablets();
+
+    loseZone(0);
+
+    assertThat(listTablets()).isEqualTo(tablets);
+  }
+
+  private long countReplicasInZone(Tablet tablet, int zone) {
+    return tablet.replicas().stream()
+        .map(this::getHost)
+        .filter(listZoneNodes(zone)::contains)
+        .count();
+  }
+
+  private void loadEveryBucket(String label) {
     Table table = cluster.getCommittedImage().getTableOf(getPartition());
     BatchBuilder rows = new BatchBuilder(Tables.TYPES);
     LongStream.range(0, 20_000).forEach(key -> rows.appendValues(0L, key, key));
     try (Load load =
         getServices()
             .loads()
-            .beginLoad(LoadRequest.builder(table, "root").setLabel("all").build())) {
+            .beginLoad(LoadRequest.builder(table, "root").setLabel(label).build())) {
       load.appendRows(rows.build());
       assertThat(getResult(load.commit()).state()).isEqualTo(TransactionState.VISIBLE);
     }
