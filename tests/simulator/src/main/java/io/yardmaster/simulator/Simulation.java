@@ -18,6 +18,7 @@ import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.EmptyTierAdoption;
 import io.yardmaster.simulator.workload.IndexWorkload;
 import io.yardmaster.simulator.workload.JobWorkload;
+import io.yardmaster.simulator.workload.ReplicationWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import io.yardmaster.simulator.workload.ZoneWorkload;
 import java.io.PrintStream;
@@ -41,6 +42,9 @@ public final class Simulation {
   /** From here on, each seed also has a {@link ZoneWorkload}. */
   static final long FIRST_ZONE_SEED = 1_000_000;
 
+  /** From here on, each seed also has a {@link ReplicationWorkload}. */
+  static final long FIRST_REPLICATION_SEED = 2_000_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
@@ -57,6 +61,7 @@ public final class Simulation {
   private final IndexWorkload indexes;
   private final boolean hasIndexes;
   private final Optional<ZoneWorkload> zones;
+  private final Optional<ReplicationWorkload> replication;
   private final ClusterInspector inspector;
 
   /**
@@ -68,18 +73,20 @@ public final class Simulation {
   public record Result(
       long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
 
-  private Simulation(
-      Scheduler scheduler, DeltaDefect deltaDefect, boolean hasIndexes, boolean hasZones) {
-    this.hasIndexes = hasIndexes;
+  private Simulation(Scheduler scheduler, DeltaDefect deltaDefect, long seed) {
+    hasIndexes = seed >= FIRST_INDEX_SEED && seed % 2 == 1;
     this.scheduler = scheduler;
-    scenario = Scenario.drawScenario(scheduler);
+    boolean changesReplication = seed >= FIRST_REPLICATION_SEED;
+    Scenario drawn = Scenario.drawScenario(scheduler);
+    scenario = changesReplication && scheduler.drawBoolean(0.5) ? drawn.withoutDataFaults() : drawn;
     scheduler.traceEvent(scenario);
     cluster = new SimulatedCluster(scheduler, scenario, deltaDefect);
     workload = new Workload(scheduler, scenario, cluster);
     dashboards = new DashboardWorkload(scheduler, cluster);
     jobs = new JobWorkload(scheduler, cluster);
     indexes = new IndexWorkload(scheduler, cluster);
-    zones = hasZones ? Optional.of(new ZoneWorkload(scheduler, cluster)) : Optional.empty();
+    zones = seed >= FIRST_ZONE_SEED ? Optional.of(new ZoneWorkload(scheduler, cluster)) : Optional.empty();
+    replication = changesReplication ? Optional.of(new ReplicationWorkload(scheduler, scenario, cluster)) : Optional.empty();
     inspector = new ClusterInspector(cluster);
   }
 
@@ -95,11 +102,7 @@ public final class Simulation {
     Scheduler scheduler = new Scheduler(seed, traceOutput);
     Optional<Violation> violation = Optional.empty();
     try {
-      new Simulation(
-              scheduler,
-              deltaDefect,
-              /* hasIndexes= */ seed >= FIRST_INDEX_SEED && seed % 2 == 1,
-              /* hasZones= */ seed >= FIRST_ZONE_SEED)
+      new Simulation(scheduler, deltaDefect, seed)
           .runRounds();
     } catch (Violation e) {
       violation = Optional.of(e);
@@ -128,7 +131,7 @@ public final class Simulation {
       dashboards.clearCaches();
       runUntilResolved(dashboards::findReservation);
     }
-    if (scheduler.drawBoolean(0.3)) {
+    if (replication.isEmpty() && scheduler.drawBoolean(0.3)) {
       replaceDisksUnderPrecommits();
     }
   }
@@ -146,6 +149,7 @@ public final class Simulation {
     }
     faults.startFaults();
     zones.ifPresent(ZoneWorkload::startFaults);
+    replication.ifPresent(ReplicationWorkload::startTraffic);
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
       scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::raiseFeatureLevel);
@@ -161,6 +165,7 @@ public final class Simulation {
     dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
     jobs.stopTraffic();
     indexes.stopTraffic();
+    replication.ifPresent(ReplicationWorkload::stopTraffic);
     zones.ifPresent(
         zoneWorkload -> {
           zoneWorkload.stopFaults();
@@ -223,7 +228,8 @@ public final class Simulation {
         .findUnansweredRequest()
         .or(dashboards::findUnansweredRequest)
         .or(jobs::findUnansweredRequest)
-        .or(indexes::findUnansweredRequest);
+        .or(indexes::findUnansweredRequest)
+        .or(() -> replication.flatMap(ReplicationWorkload::findUnansweredRequest));
   }
 
   private void runUntilResolved(Supplier<Optional<String>> problemFinder) {

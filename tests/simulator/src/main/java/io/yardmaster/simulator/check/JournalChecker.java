@@ -48,6 +48,7 @@ final class JournalChecker {
   private final PreconditionChecker preconditions;
   private final IndexChecker indexes;
   private final RedoLogChecker redoLogs;
+  private final ReplicationFactorChecker replicationFactors;
   private final MemoryStore store = new MemoryStore();
 
   /** The latest outcome of each transaction, which never says VISIBLE. */
@@ -68,6 +69,7 @@ final class JournalChecker {
     this.scheduler = scheduler;
     this.evidence = evidence;
     redoLogs = new RedoLogChecker(scheduler);
+    replicationFactors = new ReplicationFactorChecker(scheduler);
     preconditions = new PreconditionChecker(scheduler);
   }
 
@@ -128,6 +130,7 @@ final class JournalChecker {
       checkReversibleCutOver(before, record);
       preconditions.checkFeatureLevel(before, record.getCommit());
       checkVisibleVersions(before);
+      replicationFactors.checkRecord(before, image, record);
       redoLogs.checkRecord(before, image, record, outcome);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
@@ -494,8 +497,7 @@ final class JournalChecker {
 
   private boolean hasMajority(Partition partition, Tablet tablet, Predicate<Replica> condition) {
     List<Replica> voters = tablet.getVoters();
-    int replicationFactor = image.getTableOf(partition).definition().getReplicationFactor();
     return 2 * voters.stream().filter(condition).count()
-        > Math.max(replicationFactor, voters.size());
+        > Math.max(partition.layout().getReplicationFactor(), voters.size());
   }
 }

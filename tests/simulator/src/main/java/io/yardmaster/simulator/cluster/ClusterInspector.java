@@ -39,8 +39,8 @@ public record ClusterInspector(SimulatedCluster cluster) {
         List<Long> versions =
             listIntactVoters(tablet).stream().map(ReplicaModel::getContiguousVersion).toList();
         if (!partition.created()
-            || tablet.replicas().size() != Scenario.REPLICATION_FACTOR
-            || versions.size() != Scenario.REPLICATION_FACTOR
+            || tablet.replicas().size() != partition.getTargetReplicationFactor()
+            || versions.size() != partition.getTargetReplicationFactor()
             || Collections.min(versions) < version) {
           return Optional.of(
               "%s of partitionId=%d has intact voters at versions %s, expected %d"

@@ -31,6 +31,9 @@ public record Scenario(
   static final int COORDINATOR_COUNT = 3;
   public static final int REPLICATION_FACTOR = 3;
 
+  private static final List<Fault> DATA_FAULTS =
+      List.of(Fault.DISK_WIPE, Fault.DISK_ROLLBACK, Fault.REPLICA_CORRUPTION, Fault.NODE_LOSS);
+
   public static Scenario drawScenario(Scheduler scheduler) {
     double faultShare = scheduler.drawElement(List.of(0.25, 0.5, 1.0));
     int nodeCount = scheduler.getRandom().nextInt(REPLICATION_FACTOR, 7);
@@ -75,6 +78,25 @@ public record Scenario(
             .with(IngestSettings.LOAD_COMMIT_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PUBLISH_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PRECOMMIT_TIMEOUT, drawTimeout(scheduler)));
+  }
+
+  /** Returns whether a fault can destroy the replicas of a node. */
+  public boolean destroysData() {
+    return faults.stream().anyMatch(DATA_FAULTS::contains);
+  }
+
+  /** Returns this scenario with only the faults that a single replica survives. */
+  public Scenario withoutDataFaults() {
+    return new Scenario(
+        nodeCount,
+        deadNodeCount,
+        tableCount,
+        requestInterval,
+        faultInterval,
+        faults.stream().filter(fault -> !DATA_FAULTS.contains(fault)).toList(),
+        messageFaultProbability,
+        nodeOptions,
+        settings);
   }
 
   private static String drawTimeout(Scheduler scheduler) {
