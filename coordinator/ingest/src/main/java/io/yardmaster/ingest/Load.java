@@ -1,5 +1,7 @@
 package io.yardmaster.ingest;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
@@ -177,7 +179,7 @@ public final class Load implements AutoCloseable {
 
   /**
    * The first half of {@link #appendRows}: returns the written columns, in the table's order. Other
-   * threads may call it too, but not during {@link #addColumn}.
+   * threads may call it too, but not during {@link #changeColumns}.
    */
   public Batch convertRows(int rowCount, List<InputColumn> columns, RowSelection selection) {
     return converter.convertRows(rowCount, columns, selection);
@@ -185,7 +187,7 @@ public final class Load implements AutoCloseable {
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */
   public void appendConvertedRows(Batch rows, RowSelection selection) {
-    keyChecks.rejectRows(converter.getSchema(), rows, selection, this::createDeadline);
+    keyChecks.rejectRows(converter.getTable(), converter.getSchema(), rows, selection, this::createDeadline);
     router.routeRows(rows, selection).forEach(this::bufferRows);
     removedRowCount += selection.getRemovedCount();
     keyChecks.addRows(rows, selection);
@@ -194,28 +196,28 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /**
-   * Appends a column that was added to the table to the input columns. Earlier rows get its
-   * default.
-   *
-   * @param table the load's table, with {@code column} as its last one
-   */
-  public void addColumn(Table table, ColumnDefinition column) {
-    if (stream != null) {
-      // All chunks of a rowset have the same columns (W1).
-      throw new YardmasterException(
-          ErrorCode.CONFLICT,
-          "Column %s was added after the load had written rows without it. Retry the load"
-              .formatted(column.getName()));
-    }
-    PartitionedRows earlierRows = buffer.takeRows();
-    converter = converter.withColumn(table, column);
-    buffer = new RowBuffer(converter.getSchema());
-    twoPhaseRows.takeRows(rows -> bufferWidenedRows(rows, column));
-    bufferWidenedRows(earlierRows, column);
+  /** Returns false once rows are on the nodes: all chunks of a rowset have the same columns (W1). */
+  public boolean canChangeColumns() {
+    return stream == null;
   }
 
-  private void bufferWidenedRows(PartitionedRows earlierRows, ColumnDefinition column) {
+  /**
+   * Follows DDL, and converts the earlier rows. Requires {@link #canChangeColumns}.
+   *
+   * @param table the load's table, whose columns may be widened, and followed by added ones
+   * @param columns the input columns of the remaining rows
+   */
+  public void changeColumns(Table table, List<ColumnDefinition> columns) {
+    checkState(canChangeColumns(), "The load has written rows");
+    WriteSchema earlierSchema = converter.getSchema();
+    PartitionedRows earlierRows = buffer.takeRows();
+    converter = converter.withColumns(table, columns);
+    buffer = new RowBuffer(converter.getSchema());
+    twoPhaseRows.takeRows(rows -> bufferEarlierRows(earlierSchema, rows));
+    bufferEarlierRows(earlierSchema, earlierRows);
+  }
+
+  private void bufferEarlierRows(WriteSchema earlierSchema, PartitionedRows earlierRows) {
     earlierRows
         .batches()
         .forEach(
@@ -225,11 +227,7 @@ public final class Load implements AutoCloseable {
                 Batch slice =
                     rows.slice(
                         start, Math.min(rows.getRowCount(), start + WIDENED_SLICE_ROW_COUNT));
-                int rowCount = slice.getRowCount();
-                bufferRows(
-                    partitionId,
-                    slice.appendColumns(
-                        Batch.of(rowCount, converter.repeatDefault(column, rowCount))));
+                bufferRows(partitionId, converter.convertEarlierRows(earlierSchema, slice));
               }
             });
   }

@@ -58,12 +58,12 @@ final class LoadKeyChecks implements AutoCloseable {
 
   /** Removes the rows from {@code selection} that the stored rows of their keys do not allow. */
   void rejectRows(
-      WriteSchema schema, Batch rows, RowSelection selection, LongSupplier deadlineSupplier) {
+      Table table, WriteSchema schema, Batch rows, RowSelection selection, LongSupplier deadlineSupplier) {
     newKeyRule.ifPresent(
         rule ->
             lookup.rejectNewKeys(
                 rule, request.partitionNames(), rows, selection, deadlineSupplier.getAsLong()));
-    RowSizeRule.find(request.table(), schema)
+    RowSizeRule.find(table, schema)
         .ifPresent(
             rule ->
                 lookup.rejectOversizedRows(

@@ -59,14 +59,14 @@ public record LoadRequest(
     }
   }
 
-  /** Returns this request with {@code column} of {@code widerTable} as its last input column. */
-  public LoadRequest withColumn(Table widerTable, ColumnDefinition column) {
+  /** Returns this request for other input columns, which are those of {@code changedTable}. */
+  public LoadRequest withColumns(Table changedTable, List<ColumnDefinition> changedColumns) {
     return new LoadRequest(
-        widerTable,
+        changedTable,
         resolution,
         user,
         label,
-        Stream.concat(columns.stream(), Stream.of(column)).toList(),
+        List.copyOf(changedColumns),
         partial,
         partitionNames,
         targetPartitionIds,

@@ -207,7 +207,7 @@ class FlinkConnectorTest {
         .containsExactly("[1, 10, NULL]", "[2, 20, 7]", "[3, 30, 8]");
   }
 
-  /** The load that is open at the change has read the old type, so the job restarts once. */
+  /** The load that is open at the change goes on, so the job needs no restart. */
   @Test
   void followsAColumnThatCdcWidens() throws Exception {
     CoordinatorClient client = cluster.getClient(0);
@@ -217,10 +217,7 @@ class FlinkConnectorTest {
     DorisOptions options = createOptions("widened");
     StreamExecutionEnvironment environment =
         createEnvironment(
-            Map.of(
-                "execution.checkpointing.interval", "1000d",
-                "restart-strategy.type", "fixed-delay",
-                "restart-strategy.fixed-delay.attempts", "1"));
+            Map.of("execution.checkpointing.interval", "1000d", "restart-strategy.type", "none"));
     environment
         .fromData("{\"id\":1,\"v\":10}", "ALTER", "{\"id\":2,\"v\":5000000000}")
         .map(FlinkConnectorTest::delayAlter)

@@ -165,6 +165,9 @@ final class JsonFieldExtractor {
       return;
     }
     long formatted = row.formatJsonCell(cell, targets[fieldIndex]);
+    if (formatted != cell) {
+      consumer.markFieldReformatted(fieldIndex);
+    }
     row.cells[fieldIndex] = formatted;
     row.length += Cells.getLength(formatted);
     if (row.length > TextRow.MAX_BYTES) {

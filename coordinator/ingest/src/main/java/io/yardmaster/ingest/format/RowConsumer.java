@@ -19,6 +19,9 @@ public interface RowConsumer {
     return Optional.empty();
   }
 
+  /** Reports a JSON value whose text was changed for the field's {@link InputFields.Target}. */
+  default void markFieldReformatted(int fieldIndex) {}
+
   /** Reports that the input calls a field a delete marker, whichever name the load gives it. */
   default void declareDeleteMarker(int fieldIndex) {}
 

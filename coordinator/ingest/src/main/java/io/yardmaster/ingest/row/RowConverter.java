@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.row;
 
+import io.yardmaster.metadata.StoredColumns;
+import io.yardmaster.engine.vector.VectorBuilder;
+import io.yardmaster.protocol.Column;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import io.yardmaster.common.ErrorCode;
@@ -58,11 +61,48 @@ public final class RowConverter {
     checkRequiredColumns();
   }
 
-  /** Returns the converter of the remaining rows, whose last input column is {@code column}. */
-  public RowConverter withColumn(Table widerTable, ColumnDefinition column) {
-    RowConverter wider = new RowConverter(request.withColumn(widerTable, column), startTime);
-    wider.rowCount.set(rowCount.get());
-    return wider;
+  /** Returns the converter of the remaining rows, whose input has {@code columns}. */
+  public RowConverter withColumns(Table changedTable, List<ColumnDefinition> columns) {
+    RowConverter changed = new RowConverter(request.withColumns(changedTable, columns), startTime);
+    changed.rowCount.set(rowCount.get());
+    return changed;
+  }
+
+  /**
+   * Gives rows that were converted before {@link #withColumns} the columns of this converter. They
+   * get the default of an added column, and in a widened one the value that a scan would compute.
+   */
+  public Batch convertEarlierRows(WriteSchema earlierSchema, Batch rows) {
+    Vector[] vectors = new Vector[writtenColumns.size()];
+    for (int index = 0; index < vectors.length; index++) {
+      ColumnDefinition column = writtenColumns.get(index);
+      vectors[index] =
+          index < rows.getColumnCount()
+              ? widenValues(
+                  rows.getColumn(index), earlierSchema.columns().get(index), column.getColumn())
+              : repeatDefault(column, rows.getRowCount());
+    }
+    return Batch.of(rows.getRowCount(), vectors);
+  }
+
+  private static Vector widenValues(Vector values, Column from, Column to) {
+    List<Column> generations = StoredColumns.listGenerations(to);
+    Vector widened = values;
+    for (Column generation :
+        generations.subList(StoredColumns.listGenerations(from).size(), generations.size())) {
+      VectorBuilder cast = new VectorBuilder(generation.getType(), values.size());
+      for (int row = 0; row < values.size(); row++) {
+        Object value = widened.getObject(row);
+        cast.appendObject(
+            value == null ? null : Casts.cast(value, widened.getType(), generation.getType()));
+      }
+      widened = cast.build();
+    }
+    return widened;
+  }
+
+  public Table getTable() {
+    return request.table();
   }
 
   /** Returns the columns of a converted batch. */
@@ -133,7 +173,7 @@ public final class RowConverter {
         .convertValues(values, selection, needsNoValue);
   }
 
-  public Vector repeatDefault(ColumnDefinition column, int count) {
+  private Vector repeatDefault(ColumnDefinition column, int count) {
     return Vector.of(
             column.getColumn().getType(), getDefault(column, startTime, request.timeZone()))
         .repeat(0, count);

@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.TableDefinition;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -50,6 +53,12 @@ final class ColumnChanges {
   /** {@link #currentTable} has all DDL that preceded this many bytes of the body. */
   private long coveredByteCount;
 
+  /** Has all DDL that preceded the rows which the load has begun to convert. */
+  private CompletableFuture<Table> tableAfterConvertedRows;
+
+  /** The last argument of {@link #copyModifiedColumns} from {@link #currentTable}. */
+  private TableDefinition comparedDefinition;
+
   /** {@code table} is as of {@code startJournalIndex}, and {@code history} is no later. */
   ColumnChanges(
       MetadataView metadata,
@@ -62,6 +71,8 @@ final class ColumnChanges {
     this.metadata = metadata;
     this.readByteCount = readByteCount;
     currentTable = table;
+    tableAfterConvertedRows = CompletableFuture.completedFuture(table);
+    comparedDefinition = table.definition();
   }
 
   static boolean hasFormerNames(Table table) {
@@ -90,6 +101,58 @@ final class ColumnChanges {
       ignoredKeyCharacters += key.length();
     }
     return column;
+  }
+
+  /**
+   * Call it before each block is converted, for as long as the load can change its columns. Returns
+   * {@code mappedTable} with the types that MODIFY COLUMN has since given it, unless an earlier
+   * block may have followed that statement too. {@link #checkPrecisions} then fails the load.
+   *
+   * <p>A block does not wait for a read barrier. Its barrier is read only if the next one differs.
+   */
+  Optional<Table> findModifiedTable(Table mappedTable) {
+    if (!findTable(metadata.getImage(), currentTable)
+        .definition()
+        .equals(currentTable.definition())) {
+      var _ = refreshTable();
+    }
+    Table knownTable = currentTable;
+    Optional<Table> modified = Optional.empty();
+    if (!knownTable.definition().equals(comparedDefinition)) {
+      comparedDefinition = knownTable.definition();
+      modified =
+          copyModifiedColumns(mappedTable, knownTable)
+              .filter(
+                  _ ->
+                      copyModifiedColumns(mappedTable, Futures.await(tableAfterConvertedRows))
+                          .isEmpty());
+    }
+    tableAfterConvertedRows =
+        coveredByteCount < readByteCount.getAsLong()
+            ? metadata.awaitReadBarrier().thenApply(image -> findTable(image, knownTable))
+            : CompletableFuture.completedFuture(knownTable);
+    return modified;
+  }
+
+  /** Keeps the mapped names. Returns empty if no column differs. */
+  private static Optional<Table> copyModifiedColumns(Table mappedTable, Table source) {
+    Map<Integer, ColumnDefinition> columnsById = indexColumns(source);
+    TableDefinition.Builder definition = mappedTable.definition().toBuilder();
+    boolean isModified = false;
+    for (int index = 0; index < definition.getColumnsCount(); index++) {
+      ColumnDefinition mapped = definition.getColumns(index);
+      ColumnDefinition current = columnsById.getOrDefault(getId(mapped), mapped);
+      // The rows that are not yet converted already have the text of their defaults.
+      if (current.getDefaultCurrentTimestamp() == mapped.getDefaultCurrentTimestamp()
+          && (!storesSameValues(mapped, current)
+              || current.getMaxLength() != mapped.getMaxLength())) {
+        definition.setColumns(index, current.toBuilder().setName(mapped.getName()));
+        isModified = true;
+      }
+    }
+    return isModified
+        ? Optional.of(mappedTable.withDefinition(definition.build()))
+        : Optional.empty();
   }
 
   /** Throws {@code CONFLICT} if a resolved key or a mapped name has passed to another column. */
@@ -135,20 +198,32 @@ final class ColumnChanges {
 
   /** A longer string limit or a dropped column affects only the rows that are rejected. */
   private void checkTypes(Table mappedTable, boolean rejectsRow) {
-    Map<Integer, ColumnDefinition> columnsById =
-        Maps.uniqueIndex(refreshTable().definition().getColumnsList(), ColumnChanges::getId);
+    Map<Integer, ColumnDefinition> columnsById = indexColumns(refreshTable());
     for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
       ColumnDefinition current = columnsById.get(getId(mapped));
       boolean acceptsMoreValues =
           current == null || current.getMaxLength() != mapped.getMaxLength();
       if ((acceptsMoreValues && rejectsRow)
           || (current != null && !storesSameValues(mapped, current))) {
-        throw new YardmasterException(
-            ErrorCode.CONFLICT,
-            "Column %s was modified or dropped while the load read it as %s. Retry the load"
-                .formatted(mapped.getName(), mapped.getDeclaredType()));
+        throw createTypeConflict(mapped);
       }
     }
+  }
+
+  static YardmasterException createTypeConflict(ColumnDefinition mapped) {
+    return new YardmasterException(
+        ErrorCode.CONFLICT,
+        "Column %s was modified or dropped while the load read it as %s. Retry the load"
+            .formatted(mapped.getName(), mapped.getDeclaredType()));
+  }
+
+  private static Map<Integer, ColumnDefinition> indexColumns(Table table) {
+    return Maps.uniqueIndex(table.definition().getColumnsList(), ColumnChanges::getId);
+  }
+
+  /** Returns {@code table} itself if it was dropped, which the commit refuses. */
+  private static Table findTable(MetadataImage image, Table table) {
+    return image.catalog().findTable(table.id()).orElse(table);
   }
 
   private static boolean storesSameValues(ColumnDefinition mapped, ColumnDefinition current) {
@@ -178,12 +253,7 @@ final class ColumnChanges {
   private Table refreshTable() {
     if (coveredByteCount < readByteCount.getAsLong()) {
       coveredByteCount = readByteCount.getAsLong();
-      // The commit refuses a dropped table.
-      currentTable =
-          Futures.await(metadata.awaitReadBarrier())
-              .catalog()
-              .findTable(currentTable.id())
-              .orElse(currentTable);
+      currentTable = findTable(Futures.await(metadata.awaitReadBarrier()), currentTable);
       history =
           history.readCommands(
               startJournalIndex,

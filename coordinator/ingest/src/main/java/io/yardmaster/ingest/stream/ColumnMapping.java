@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
@@ -161,15 +162,22 @@ final class ColumnMapping {
         new FieldNames(names, fields.explicit()));
   }
 
+  /** Returns this mapping for {@code modifiedTable}, which differs only in its columns' types. */
+  ColumnMapping withTypes(Table modifiedTable) {
+    return new ColumnMapping(
+        modifiedTable, options, binder, new FieldNames(fields.names(), fields.explicit()));
+  }
+
   /** Returns the table, with the name that each column had when it was mapped. */
   Table getTable() {
     return table;
   }
 
   /** Returns the index of the field that has the column's name, or -1. */
-  int findFieldIndex(int columnId) {
+  int findFieldIndex(ColumnDefinition target) {
+    int originalId = StoredColumns.getOriginalId(target.getColumn());
     return columns.stream()
-        .filter(column -> column.getColumn().getColumnId() == columnId)
+        .filter(column -> StoredColumns.getOriginalId(column.getColumn()) == originalId)
         .mapToInt(column -> fields.names().indexOf(column.getName()))
         .findFirst()
         .orElse(-1);

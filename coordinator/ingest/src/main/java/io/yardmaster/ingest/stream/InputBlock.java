@@ -30,7 +30,8 @@ final class InputBlock {
 
   private static final int REJECTION_OVERHEAD_BYTES = 128;
 
-  final ColumnMapping mapping;
+  /** Until the conversion, one with the same fields and variants may replace it. */
+  ColumnMapping mapping;
 
   /** A column for each field, followed by one for each {@link ColumnMapping.FieldVariant}. */
   final TextBatch texts;

@@ -1,5 +1,9 @@
 package io.yardmaster.ingest.stream;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -29,6 +33,12 @@ final class RowBatcher implements RowConsumer {
 
   /** Whether a delete marker can follow its row, so that a full block waits for the next row. */
   private final boolean mayHaveTrailingMarker;
+
+  /** The fields with a value whose text would differ for another kind of column. */
+  private final BitSet reformattedFields = new BitSet(0);
+
+  /** The columns whose kind has changed since the reader got their fields, as they were then. */
+  private final Map<Integer, ColumnDefinition> retargetedColumnsByField = new HashMap<>();
 
   private ColumnMapping mapping;
   private FieldDefaults defaults;
@@ -68,18 +78,23 @@ final class RowBatcher implements RowConsumer {
       return Optional.empty();
     }
     columnChanges.checkMappedNames(mapping.getTable());
-    int columnId = column.getColumn().getColumnId();
-    if (mapping.findFieldIndex(columnId) < 0) {
+    if (mapping.findFieldIndex(column) < 0) {
       flushRows();
+      if (!load.canChangeColumns()) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "Column %s was added after the load had written rows without it. Retry the load"
+                .formatted(column.getName()));
+      }
       mapping = mapping.withColumn(column);
-      load.addColumn(mapping.getTable(), column);
+      load.changeColumns(mapping.getTable(), mapping.getColumns());
       defaults = new FieldDefaults(mapping, load.getStartTime(), options.timeZone());
       block = new InputBlock(mapping);
     }
     return Optional.of(
         new ResolvedField(
             mapping.getFields(),
-            mapping.findFieldIndex(columnId),
+            mapping.findFieldIndex(column),
             !column.getName().equalsIgnoreCase(key)));
   }
 
@@ -143,6 +158,11 @@ final class RowBatcher implements RowConsumer {
   }
 
   @Override
+  public void markFieldReformatted(int fieldIndex) {
+    reformattedFields.set(fieldIndex);
+  }
+
+  @Override
   public void declareDeleteMarker(int fieldIndex) {
     mapping.declareDeleteMarker(fieldIndex);
   }
@@ -179,7 +199,14 @@ final class RowBatcher implements RowConsumer {
     if (columnChanges != null) {
       columnChanges.checkMappedNames(mapping.getTable());
       columnChanges.checkIgnoredKeys(mapping.getTable());
+      followModifiedColumns();
       columnChanges.checkPrecisions(mapping.getTable());
+      retargetedColumnsByField.forEach(
+          (field, column) -> {
+            if (reformattedFields.get(field)) {
+              throw ColumnChanges.createTypeConflict(column);
+            }
+          });
     }
     pipeline.consumeThrough(block);
     report.checkFilterRatio(options.maxFilterRatio());
@@ -202,13 +229,43 @@ final class RowBatcher implements RowConsumer {
   private void flushFullBlock() {
     if (block.texts.getRowCount() == maxBlockRowCount
         || block.getByteCount() >= BlockPipeline.BLOCK_BYTES) {
+      followModifiedColumns();
       pipeline.submitBlock(block);
       block = pipeline.takeEmptyBlock(mapping);
       RequestControl.checkCurrent();
     }
   }
 
+  /** Lets {@link #block} and all later rows have the types that MODIFY COLUMN has set. */
+  private void followModifiedColumns() {
+    if (columnChanges == null || !load.canChangeColumns()) {
+      return;
+    }
+    Table table = columnChanges.findModifiedTable(mapping.getTable()).orElse(null);
+    if (table == null) {
+      return;
+    }
+    pipeline.consumePendingBlocks();
+    ColumnMapping modified = mapping.withTypes(table);
+    if (!load.canChangeColumns()
+        || !modified.getFieldVariants().equals(mapping.getFieldVariants())) {
+      return;
+    }
+    for (int field = 0; field < mapping.getFields().names().size(); field++) {
+      if (modified.getFields().targets().get(field) != mapping.getFields().targets().get(field)) {
+        retargetedColumnsByField.putIfAbsent(
+            field,
+            mapping.getTable().findColumn(mapping.getFields().names().get(field)).orElseThrow());
+      }
+    }
+    mapping = modified;
+    block.mapping = modified;
+    defaults = new FieldDefaults(mapping, load.getStartTime(), options.timeZone());
+    load.changeColumns(table, mapping.getColumns());
+  }
+
   private void flushRows() {
+    followModifiedColumns();
     pipeline.consumeThrough(block);
     block = pipeline.takeEmptyBlock(mapping);
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
 class OpenLoadSchemaChangeTest {
+  private static final int PART_ROW_COUNT = 40_000;
   private static final String OLD_ROW = "{\"k\":1,\"v\":1}\n";
   private static final String NEW_ROW = "{\"k\":2,\"Weight\":7,\"extra\":0}\n";
 
@@ -113,11 +116,82 @@ class OpenLoadSchemaChangeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "v DATETIME, MODIFY COLUMN v DATETIME(3), 2026-01-01 10:00:00.100, 0",
-    "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 0",
-    "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 1",
-    "v INT, MODIFY COLUMN v BIGINT, 5000000000, 1",
-    "v FLOAT, MODIFY COLUMN v DOUBLE, 0.1, 0",
+    "DATETIME, DATETIME(3), 2026-01-01 10:00:00.100, 0",
+    "DATE, DATETIME, 2026-01-01 10:00:00, 0",
+    "VARCHAR(4), VARCHAR(20), Limerick, 0",
+    "VARCHAR(4), VARCHAR(20), Limerick, 1",
+    "INT, BIGINT, 5000000000, 1",
+    "INT, STRING, 007, 0",
+    "FLOAT, DOUBLE, 0.1, 0"
+  })
+  void storesValueOfWidenedType(String from, String to, String value, int maxFilterRatio)
+      throws IOException {
+    assertRows(
+        sendValueAfterChange("v " + from, "MODIFY COLUMN v " + to, value, maxFilterRatio),
+        "[1, NULL, NULL]",
+        "[2, NULL, %s]".formatted(value));
+  }
+
+  /** Each part has several blocks, so that its rows are converted before the DDL. */
+  @Test
+  void convertsEarlierRowsThroughEachWidening() throws IOException {
+    createTable("v INT NOT NULL");
+    JsonNode reply =
+        database.sendLoadInParts(
+            "t",
+            List.of(
+                formatRows(0, "v", "7"),
+                formatRows(1, "v", "5000000000.25"),
+                formatRows(2, "weight", "\"heavy\"") + "{\"k\":-1,\"weight\":null,\"extra\":1}"),
+            List.of(
+                toStatements("MODIFY COLUMN v BIGINT NOT NULL", "MODIFY COLUMN v DECIMAL(22, 2)"),
+                toStatements(
+                    "MODIFY COLUMN v STRING", "RENAME COLUMN v weight", "ADD COLUMN extra INT")),
+            "format:json");
+
+    assertThat(
+            database.executeSql(
+                "SELECT weight, extra, count(*) FROM $db.t GROUP BY 1, 2 ORDER BY 1"))
+        .as("%s", reply)
+        .containsExactly(
+            "[NULL, 1, 1]",
+            "[5000000000.25, NULL, %d]".formatted(PART_ROW_COUNT),
+            "[7.00, NULL, %d]".formatted(PART_ROW_COUNT),
+            "[heavy, NULL, %d]".formatted(PART_ROW_COUNT));
+  }
+
+  @Test
+  void twoPhaseLoadConvertsItsLoggedRows() throws IOException {
+    createTable("v INT, note STRING");
+    JsonNode reply =
+        database.sendLoadInTwoParts(
+            "t",
+            formatRows(0, "v", "7,\"note\":\"%s\"".formatted("x".repeat(40))),
+            toStatements("MODIFY COLUMN v BIGINT"),
+            "{\"k\":-1,\"v\":5000000000}",
+            "format:json",
+            "label:widened",
+            "two_phase_commit:true");
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
+    database.commitLabel("widened");
+
+    assertThat(database.executeSql("SELECT v, count(*) FROM $db.t GROUP BY 1 ORDER BY 1"))
+        .containsExactly("[7, %d]".formatted(PART_ROW_COUNT), "[5000000000, 1]");
+  }
+
+  @Test
+  void streamedLoadWithWidenedColumnFailsRetryably() throws IOException {
+    assertRetryable(
+        sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), OLD_ROW, "MODIFY COLUMN v BIGINT"));
+  }
+
+  @Test
+  void failsRetryablyIfBooleanWasReadAsNumberForStringColumn() throws IOException {
+    assertRetryable(sendLoad(OLD_ROW, "{\"k\":2,\"v\":true}", "MODIFY COLUMN v STRING"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "v JSON, MODIFY COLUMN v STRING, Limerick, 0",
     "v INT, DROP COLUMN v, Limerick, 1"
   })
@@ -194,6 +268,12 @@ class OpenLoadSchemaChangeTest {
         "format:json",
         "strict_mode:true",
         "max_filter_ratio:" + maxFilterRatio);
+  }
+
+  private static String formatRows(int part, String key, String value) {
+    return IntStream.range(part * PART_ROW_COUNT, (part + 1) * PART_ROW_COUNT)
+        .mapToObj(row -> "{\"k\":%d,\"%s\":%s}\n".formatted(row, key, value))
+        .collect(Collectors.joining());
   }
 
   private void createTable(String valueColumns) {
