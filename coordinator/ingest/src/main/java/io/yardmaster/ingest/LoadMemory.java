@@ -195,9 +195,9 @@ public final class LoadMemory {
     reserveHeldBytes();
   }
 
-  /** Returns the size of the body as far as it is known, or -1. */
-  long getExpectedInputBytes() {
-    return expectedInputBytes;
+  /** Returns the declared size of the body, or at most 0 if it has none. */
+  long getDeclaredInputBytes() {
+    return expectedInputBytes == Long.MAX_VALUE ? 0 : expectedInputBytes;
   }
 
   long getChunkBytes() {

@@ -46,7 +46,7 @@ final class TwoPhaseRows implements AutoCloseable {
     long rowBytes = getRowBytes() + buffer.getByteCount();
     isEnabled &=
         store.canLogRows(
-            log == null ? Math.max(rowBytes, memory.getExpectedInputBytes()) : rowBytes);
+            log == null ? Math.max(rowBytes, memory.getDeclaredInputBytes()) : rowBytes);
     if (!isEnabled) {
       return false;
     }
