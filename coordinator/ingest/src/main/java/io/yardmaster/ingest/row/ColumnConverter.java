@@ -129,6 +129,8 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
           TextCodec.format(source, sourceType),
           row,
           ColumnValues.describeExpectedForm(column));
+    } else if (value == null) {
+      selection.markValueNulled();
     }
     return value;
   }

@@ -12,6 +12,7 @@ public final class RowSelection {
 
   private final RejectionListener listener;
   private final BitSet removedRows = new BitSet(0);
+  private boolean hasNulledValue;
 
   public RowSelection(RejectionListener listener) {
     this.listener = listener;
@@ -23,6 +24,15 @@ public final class RowSelection {
 
   public int getRemovedCount() {
     return removedRows.cardinality();
+  }
+
+  /** Returns whether a value that did not fit its column became NULL. */
+  public boolean hasNulledValue() {
+    return hasNulledValue;
+  }
+
+  void markValueNulled() {
+    hasNulledValue = true;
   }
 
   /** Removes a valid row that the header where excludes. */

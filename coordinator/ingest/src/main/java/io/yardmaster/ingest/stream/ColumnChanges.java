@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TableDefinition;
 import java.util.concurrent.CompletableFuture;
@@ -168,8 +170,8 @@ final class ColumnChanges {
   }
 
   /** Throws {@code CONFLICT} if the load stores values in an outdated form, such as rounded. */
-  void checkPrecisions(Table mappedTable) {
-    checkTypes(mappedTable, /* rejectsRow= */ false);
+  void checkPrecisions(Table mappedTable, boolean mayHaveNulledValue) {
+    checkTypes(mappedTable, /* rejectsRow= */ false, mayHaveNulledValue);
   }
 
   /** Throws {@code CONFLICT} if DDL may be why a row is rejected, so that a retry could load it. */
@@ -178,7 +180,7 @@ final class ColumnChanges {
     if (hasUncheckedChange) {
       checkMappedNames(mappedTable);
       checkIgnoredKeys(mappedTable);
-      checkTypes(mappedTable, /* rejectsRow= */ true);
+      checkTypes(mappedTable, /* rejectsRow= */ true, /* mayHaveNulledValue= */ false);
       hasUncheckedChange = false;
     }
   }
@@ -196,15 +198,15 @@ final class ColumnChanges {
     }
   }
 
-  /** A longer string limit or a dropped column affects only the rows that are rejected. */
-  private void checkTypes(Table mappedTable, boolean rejectsRow) {
+  /** A longer string limit or a dropped column affects only the rows that are rejected, and a wider range also the values that become NULL. */
+  private void checkTypes(Table mappedTable, boolean rejectsRow, boolean mayHaveNulledValue) {
     Map<Integer, ColumnDefinition> columnsById = indexColumns(refreshTable());
     for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
       ColumnDefinition current = columnsById.get(getId(mapped));
       boolean acceptsMoreValues =
           current == null || current.getMaxLength() != mapped.getMaxLength();
       if ((acceptsMoreValues && rejectsRow)
-          || (current != null && !storesSameValues(mapped, current))) {
+          || (current != null && !storesSameValues(mapped, current) && (rejectsRow || mayHaveNulledValue || !widensOnlyRange(mapped, current)))) {
         throw createTypeConflict(mapped);
       }
     }
@@ -224,6 +226,14 @@ final class ColumnChanges {
   /** Returns {@code table} itself if it was dropped, which the commit refuses. */
   private static Table findTable(MetadataImage image, Table table) {
     return image.catalog().findTable(table.id()).orElse(table);
+  }
+
+  /** Returns whether each text that {@code mapped} takes has the same value in {@code current}. */
+  private static boolean widensOnlyRange(ColumnDefinition mapped, ColumnDefinition current) {
+    DataType from = mapped.getColumn().getType();
+    DataType to = current.getColumn().getType();
+    return (Types.isInteger(from) && Types.isInteger(to))
+        || (Types.isDecimal(from) && Types.isDecimal(to) && from.getScale() == to.getScale());
   }
 
   private static boolean storesSameValues(ColumnDefinition mapped, ColumnDefinition current) {

@@ -183,6 +183,10 @@ final class ColumnMapping {
         .orElse(-1);
   }
 
+  boolean hasDerivedFields() {
+    return !derivedFields.isEmpty();
+  }
+
   InputFields getFields() {
     return fields;
   }

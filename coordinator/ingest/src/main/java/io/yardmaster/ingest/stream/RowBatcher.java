@@ -43,6 +43,7 @@ final class RowBatcher implements RowConsumer {
   private ColumnMapping mapping;
   private FieldDefaults defaults;
   private InputBlock block;
+  private boolean hasNulledValue;
   private long inputRowCount;
   private long lastStoredRowIndex = -1;
 
@@ -200,7 +201,6 @@ final class RowBatcher implements RowConsumer {
       columnChanges.checkMappedNames(mapping.getTable());
       columnChanges.checkIgnoredKeys(mapping.getTable());
       followModifiedColumns();
-      columnChanges.checkPrecisions(mapping.getTable());
       retargetedColumnsByField.forEach(
           (field, column) -> {
             if (reformattedFields.get(field)) {
@@ -209,6 +209,11 @@ final class RowBatcher implements RowConsumer {
           });
     }
     pipeline.consumeThrough(block);
+    if (columnChanges != null) {
+      // An expression is cast to its column's type, which can give NULL too.
+      columnChanges.checkPrecisions(
+          mapping.getTable(), hasNulledValue || mapping.hasDerivedFields());
+    }
     report.checkFilterRatio(options.maxFilterRatio());
     missingKeys.checkAllRows();
   }
@@ -272,6 +277,7 @@ final class RowBatcher implements RowConsumer {
 
   private void appendBlock(ConvertedBlock converted) {
     load.appendConvertedRows(converted.rows(), converted.selection());
+    hasNulledValue |= converted.selection().hasNulledValue();
     report.countUnselected(converted.unselectedCount());
     for (int row = converted.rows().getRowCount() - 1; mayHaveTrailingMarker && row >= 0; row--) {
       if (converted.selection().isSelected(row) && !converted.isDeletion().test(row)) {

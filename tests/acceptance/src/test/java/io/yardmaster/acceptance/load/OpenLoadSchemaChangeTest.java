@@ -180,9 +180,31 @@ class OpenLoadSchemaChangeTest {
   }
 
   @Test
-  void streamedLoadWithWidenedColumnFailsRetryably() throws IOException {
+  void streamedLoadCommitsIfItsValuesFitTheNarrowerInteger() throws IOException {
+    assertRows(
+        sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), "{\"k\":2,\"v\":2}", "MODIFY COLUMN v BIGINT"),
+        "[1, 1]",
+        "[2, 2]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BIGINT, 5000000000, strict_mode:false",
+    "BIGINT, 5000000000, strict_mode:true",
+    "BIGINT, 5000000000, columns:v=v",
+    "DOUBLE, 1.5, strict_mode:false"
+  })
+  void streamedLoadFailsRetryablyIfValueNeedsWidenedType(String type, String value, String header)
+      throws IOException {
+    createTable("v INT");
     assertRetryable(
-        sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), OLD_ROW, "MODIFY COLUMN v BIGINT"));
+        database.sendLoadInTwoParts(
+            "t",
+            OLD_ROW.repeat(STREAMED_ROW_COUNT),
+            toStatements("MODIFY COLUMN v " + type),
+            "{\"k\":2,\"v\":%s}".formatted(value),
+            "format:json",
+            header));
   }
 
   @Test
