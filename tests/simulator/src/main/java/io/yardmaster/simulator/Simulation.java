@@ -18,7 +18,7 @@ import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.EmptyTierAdoption;
 import io.yardmaster.simulator.workload.IndexWorkload;
 import io.yardmaster.simulator.workload.JobWorkload;
-import io.yardmaster.simulator.workload.ReplicationWorkload;
+import io.yardmaster.simulator.workload.AlterWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import io.yardmaster.simulator.workload.ZoneWorkload;
 import java.io.PrintStream;
@@ -42,8 +42,8 @@ public final class Simulation {
   /** From here on, each seed also has a {@link ZoneWorkload}. */
   static final long FIRST_ZONE_SEED = 1_000_000;
 
-  /** From here on, each seed also has a {@link ReplicationWorkload}. */
-  static final long FIRST_REPLICATION_SEED = 2_000_000;
+  /** From here on, each seed also has an {@link AlterWorkload}. */
+  static final long FIRST_ALTER_SEED = 2_000_000;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
@@ -61,7 +61,7 @@ public final class Simulation {
   private final IndexWorkload indexes;
   private final boolean hasIndexes;
   private final Optional<ZoneWorkload> zones;
-  private final Optional<ReplicationWorkload> replication;
+  private final Optional<AlterWorkload> alterations;
   private final ClusterInspector inspector;
 
   /**
@@ -76,9 +76,9 @@ public final class Simulation {
   private Simulation(Scheduler scheduler, DeltaDefect deltaDefect, long seed) {
     hasIndexes = seed >= FIRST_INDEX_SEED && seed % 2 == 1;
     this.scheduler = scheduler;
-    boolean changesReplication = seed >= FIRST_REPLICATION_SEED;
+    boolean altersTables = seed >= FIRST_ALTER_SEED;
     Scenario drawn = Scenario.drawScenario(scheduler);
-    scenario = changesReplication && scheduler.drawBoolean(0.5) ? drawn.withoutDataFaults() : drawn;
+    scenario = altersTables && scheduler.drawBoolean(0.5) ? drawn.withoutDataFaults() : drawn;
     scheduler.traceEvent(scenario);
     cluster = new SimulatedCluster(scheduler, scenario, deltaDefect);
     workload = new Workload(scheduler, scenario, cluster);
@@ -86,7 +86,7 @@ public final class Simulation {
     jobs = new JobWorkload(scheduler, cluster);
     indexes = new IndexWorkload(scheduler, cluster);
     zones = seed >= FIRST_ZONE_SEED ? Optional.of(new ZoneWorkload(scheduler, cluster)) : Optional.empty();
-    replication = changesReplication ? Optional.of(new ReplicationWorkload(scheduler, scenario, cluster)) : Optional.empty();
+    alterations = altersTables ? Optional.of(new AlterWorkload(scheduler, scenario, cluster)) : Optional.empty();
     inspector = new ClusterInspector(cluster);
   }
 
@@ -119,8 +119,12 @@ public final class Simulation {
     for (int i = 0; i < scenario.deadNodeCount(); i++) {
       cluster.destroyNode(cluster.getNodes().getLast());
     }
+    if (alterations.isPresent() && scheduler.drawBoolean(0.7)) {
+      runRequests(workload::raiseFeatureLevel);
+      runRequests(workload::finalizeCutOver);
+    }
     runRequests(workload::createTables);
-    boolean hasDashboards = scheduler.drawBoolean(0.4);
+    boolean hasDashboards = alterations.isPresent() || scheduler.drawBoolean(0.4);
     if (hasDashboards) {
       runRequests(dashboards::createTable);
     }
@@ -131,7 +135,7 @@ public final class Simulation {
       dashboards.clearCaches();
       runUntilResolved(dashboards::findReservation);
     }
-    if (replication.isEmpty() && scheduler.drawBoolean(0.3)) {
+    if (alterations.isEmpty() && scheduler.drawBoolean(0.3)) {
       replaceDisksUnderPrecommits();
     }
   }
@@ -149,7 +153,7 @@ public final class Simulation {
     }
     faults.startFaults();
     zones.ifPresent(ZoneWorkload::startFaults);
-    replication.ifPresent(ReplicationWorkload::startTraffic);
+    alterations.ifPresent(AlterWorkload::startTraffic);
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
       scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::raiseFeatureLevel);
@@ -165,7 +169,7 @@ public final class Simulation {
     dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
     jobs.stopTraffic();
     indexes.stopTraffic();
-    replication.ifPresent(ReplicationWorkload::stopTraffic);
+    alterations.ifPresent(AlterWorkload::stopTraffic);
     zones.ifPresent(
         zoneWorkload -> {
           zoneWorkload.stopFaults();
@@ -229,7 +233,7 @@ public final class Simulation {
         .or(dashboards::findUnansweredRequest)
         .or(jobs::findUnansweredRequest)
         .or(indexes::findUnansweredRequest)
-        .or(() -> replication.flatMap(ReplicationWorkload::findUnansweredRequest));
+        .or(() -> alterations.flatMap(AlterWorkload::findUnansweredRequest));
   }
 
   private void runUntilResolved(Supplier<Optional<String>> problemFinder) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 100;
+  private static final int ALTER_SEED_COUNT = 16;
   private static final int ZONE_SEED_COUNT = 20;
   private static final int INDEX_SEED_COUNT = 30;
 
@@ -91,6 +92,25 @@ class SimulationTest {
         result ->
             assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
     assertThat(results).anyMatch(result -> result.counters().contains("fault: ZONE_LOSS"));
+  }
+
+  @Test
+  void keepsPromisesWhileTablesAreAltered() {
+    List<Simulation.Result> results =
+        LongStream.range(0, ALTER_SEED_COUNT)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(Simulation.FIRST_ALTER_SEED + index, null))
+            .toList();
+
+    results.forEach(
+        result ->
+            assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
+    assertThat(
+            results.stream().flatMap(result -> result.counters().elementSet().stream()).distinct())
+        .contains(
+            "replication factor set to 1",
+            "replication factor set to 3",
+            "panel: read a widened column");
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.metadata.StoredColumns;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.engine.type.Types;
@@ -107,15 +109,19 @@ final class DashboardWriter {
 
   private LoadRequest drawPartialUpdate(Table table, LoadRequest.Builder request) {
     if (table.definition().getKeyModel() == KeyModel.UNIQUE && scheduler.drawBoolean(0.3)) {
-      request
-          .setPartial(true)
-          .setColumns(
-              table.definition().getColumnsList().stream()
-                  .filter(
-                      column ->
-                          column.getColumn().getColumnId() < DashboardTable.KEY_COLUMN_COUNT
-                              || scheduler.drawBoolean(0.5))
-                  .toList());
+      List<ColumnDefinition> columns = new ArrayList<>();
+      boolean isListed = true;
+      for (ColumnDefinition column : table.definition().getColumnsList()) {
+        if (!WidenedColumn.matches(column)) {
+          isListed =
+              column.getColumn().getColumnId() < DashboardTable.KEY_COLUMN_COUNT
+                  || scheduler.drawBoolean(0.5);
+        }
+        if (isListed) {
+          columns.add(column);
+        }
+      }
+      request.setPartial(true).setColumns(columns);
     }
     return request.build();
   }
@@ -129,8 +135,12 @@ final class DashboardWriter {
       rows.getColumn(0)
           .appendLong(
               Tables.getKey(scheduler.drawElement(request.table().partitions().getEntries())));
+      Object value = null;
       for (int index = 1; index < columns.size(); index++) {
-        rows.getColumn(index).appendObject(drawValue(columns.get(index)));
+        if (!WidenedColumn.matches(request.columns().get(index))) {
+          value = drawValue(columns.get(index));
+        }
+        rows.getColumn(index).appendObject(value);
       }
       rows.finishRows(1);
     }
@@ -147,7 +157,7 @@ final class DashboardWriter {
   }
 
   private DeletePredicate drawPredicate(Table table) {
-    List<Column> columns = DashboardTable.listVisibleColumns(table);
+    List<Column> columns = DashboardTable.listVisibleColumns(table).stream().filter(column -> !StoredColumns.isWidened(column)).toList();
     if (table.definition().getKeyModel() != KeyModel.DUPLICATE) {
       columns = columns.subList(0, DashboardTable.KEY_COLUMN_COUNT);
     }

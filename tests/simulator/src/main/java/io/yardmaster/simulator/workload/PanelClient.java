@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -51,7 +52,7 @@ record PanelClient(Scheduler scheduler, SimulatedCluster cluster) {
     for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
       Partition partition = image.getPartition(entry.id());
       Optional<Multiset<List<@Nullable Object>>> contents =
-          cluster.findContents(partition, panel.columns());
+          cluster.findContents(partition, WidenedColumn.replaceByReference(table, panel.columns()));
       if (!partition.isEmpty() && contents.isPresent()) {
         reads.add(
             CompletableFuture.completedFuture(partition)
@@ -127,6 +128,9 @@ record PanelClient(Scheduler scheduler, SimulatedCluster cluster) {
     }
 
     scheduler.incrementCounter("panel: answered by the cache");
+    if (StoredColumns.isWidened(panel.columns().getLast())) {
+      scheduler.incrementCounter("panel: read a widened column");
+    }
     Multiset<List<@Nullable Object>> rows = LinkedHashMultiset.create();
     IntStream.range(0, batch.getRowCount()).forEach(row -> rows.add(batch.getRow(row)));
     Multiset<List<@Nullable Object>> expectedRows = panel.computeExpectedRows(contents);

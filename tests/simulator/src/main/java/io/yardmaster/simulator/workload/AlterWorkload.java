@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.simulator.cluster.Scenario;
@@ -8,15 +9,15 @@ import io.yardmaster.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Optional;
 
-/** Changes the replication factors of tables and partitions, for their present and future rows. */
-public final class ReplicationWorkload {
+/** Changes the replication factors of tables and partitions, and a {@link WidenedColumn}. */
+public final class AlterWorkload {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final Client client;
   private final int minFactor;
   private boolean isRunning;
 
-  public ReplicationWorkload(Scheduler scheduler, Scenario scenario, SimulatedCluster cluster) {
+  public AlterWorkload(Scheduler scheduler, Scenario scenario, SimulatedCluster cluster) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     client = new Client(scheduler, cluster);
@@ -46,6 +47,9 @@ public final class ReplicationWorkload {
             if (!tables.isEmpty()) {
               changeFactor(scheduler.drawElement(tables));
             }
+            tables.stream()
+                .filter(table -> table.name().equals(DashboardTable.NAME))
+                .forEach(this::widenColumn);
             scheduleChange();
           }
         });
@@ -55,22 +59,36 @@ public final class ReplicationWorkload {
     int factor = scheduler.getRandom().nextInt(minFactor, Scenario.REPLICATION_FACTOR + 1);
     Command.Builder builder = Command.newBuilder();
     if (scheduler.drawBoolean(0.25)) {
-      builder
-          .getAlterTableBuilder()
-          .setTableId(table.id())
-          .setExpectedDefinition(table.definition())
-          .setDefinition(table.definition().toBuilder().setReplicationFactor(factor));
+      builder.setAlterTable(
+          createChange(table, table.definition().toBuilder().setReplicationFactor(factor).build()));
     } else {
       builder.getSetReplicationFactorBuilder().setTableId(table.id()).setReplicationFactor(factor);
       if (scheduler.drawBoolean(0.4)) {
         builder.getSetReplicationFactorBuilder().addPartitionNames("p0");
       }
     }
-    Command command = builder.build();
+    sendCommand(builder.build(), "replication factor set to " + factor);
+  }
+
+  private void widenColumn(Table table) {
+    TableDefinition definition = WidenedColumn.changeDefinition(table.definition());
+    sendCommand(
+        Command.newBuilder().setAlterTable(createChange(table, definition)).build(),
+        "column added or widened");
+  }
+
+  private static Command.AlterTable.Builder createChange(Table table, TableDefinition definition) {
+    return Command.AlterTable.newBuilder()
+        .setTableId(table.id())
+        .setExpectedDefinition(table.definition())
+        .setDefinition(definition);
+  }
+
+  private void sendCommand(Command command, String counterName) {
     client.sendRequest(
         command,
         (services, _) -> services.context().master().execute(command),
-        _ -> scheduler.incrementCounter("replication factor set to " + factor),
+        _ -> scheduler.incrementCounter(counterName),
         _ -> {});
   }
 }
