@@ -94,3 +94,10 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 The checks that changed with secondary indexes are reviewed in [their test](secondary-indexes-test.md).
 
 `RollingUpgradeTest` compares `SHOW PARTITIONS` across both releases, and now leaves out the four columns of heat that 0.3.0 lacks. No one else has checked that change.
+
+## Changes for altering tables without a rewrite
+
+| Change | Verdict |
+|---|---|
+| The scenario `ddl` also widens and reorders a column, and changes bucket and replica counts | As strict: it only adds statements. The replica count changes on an empty partition, and the column is widened only in the first round, so both add little. |
+| The simulator's `JournalChecker` takes a majority's bound from the layout, and `ClusterInspector` the replica count from the partition | Made by the [independent tester](live-changes-test.md), and checked by no one else. `ReplicationFactorChecker` requires that both equal the table's factor until a statement changes them. |

@@ -72,9 +72,9 @@ Three defects were injected, one at a time, into a run of those two cases:
 | The cache reads an older write as if it had omitted the column | Both |
 | An older write counts as maintaining the new index | Both |
 
+[An independent test](live-changes-test.md) added widenings to the simulator, and lets open JSON loads follow them.
+
 ## Not done
 
-- A JSON load that is open at the change fails retryably, so a streaming Flink job restarts once. It could convert its buffered rows instead.
 - `DELETE` on a widened column of a duplicate table. If the matching rows of each tablet have one generation, a scan could find that, and choose the predicate.
 - A partition that was created after the widening still reads all generations, because an older pre-commit may write to it.
-- The simulator has no widening.

@@ -187,7 +187,8 @@ public final class Load implements AutoCloseable {
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */
   public void appendConvertedRows(Batch rows, RowSelection selection) {
-    keyChecks.rejectRows(converter.getTable(), converter.getSchema(), rows, selection, this::createDeadline);
+    keyChecks.rejectRows(
+        converter.getTable(), converter.getSchema(), rows, selection, this::createDeadline);
     router.routeRows(rows, selection).forEach(this::bufferRows);
     removedRowCount += selection.getRemovedCount();
     keyChecks.addRows(rows, selection);
@@ -196,7 +197,9 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Returns false once rows are on the nodes: all chunks of a rowset have the same columns (W1). */
+  /**
+   * Returns false once rows are on the nodes: all chunks of a rowset have the same columns (W1).
+   */
   public boolean canChangeColumns() {
     return stream == null;
   }

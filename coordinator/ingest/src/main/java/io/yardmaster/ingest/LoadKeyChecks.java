@@ -58,7 +58,11 @@ final class LoadKeyChecks implements AutoCloseable {
 
   /** Removes the rows from {@code selection} that the stored rows of their keys do not allow. */
   void rejectRows(
-      Table table, WriteSchema schema, Batch rows, RowSelection selection, LongSupplier deadlineSupplier) {
+      Table table,
+      WriteSchema schema,
+      Batch rows,
+      RowSelection selection,
+      LongSupplier deadlineSupplier) {
     newKeyRule.ifPresent(
         rule ->
             lookup.rejectNewKeys(

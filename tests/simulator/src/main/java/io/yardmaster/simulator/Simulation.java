@@ -14,11 +14,11 @@ import io.yardmaster.simulator.runtime.Network;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.Violation;
+import io.yardmaster.simulator.workload.AlterWorkload;
 import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.EmptyTierAdoption;
 import io.yardmaster.simulator.workload.IndexWorkload;
 import io.yardmaster.simulator.workload.JobWorkload;
-import io.yardmaster.simulator.workload.AlterWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import io.yardmaster.simulator.workload.ZoneWorkload;
 import java.io.PrintStream;
@@ -85,8 +85,14 @@ public final class Simulation {
     dashboards = new DashboardWorkload(scheduler, cluster);
     jobs = new JobWorkload(scheduler, cluster);
     indexes = new IndexWorkload(scheduler, cluster);
-    zones = seed >= FIRST_ZONE_SEED ? Optional.of(new ZoneWorkload(scheduler, cluster)) : Optional.empty();
-    alterations = altersTables ? Optional.of(new AlterWorkload(scheduler, scenario, cluster)) : Optional.empty();
+    zones =
+        seed >= FIRST_ZONE_SEED
+            ? Optional.of(new ZoneWorkload(scheduler, cluster))
+            : Optional.empty();
+    alterations =
+        altersTables
+            ? Optional.of(new AlterWorkload(scheduler, scenario, cluster))
+            : Optional.empty();
     inspector = new ClusterInspector(cluster);
   }
 
@@ -102,8 +108,7 @@ public final class Simulation {
     Scheduler scheduler = new Scheduler(seed, traceOutput);
     Optional<Violation> violation = Optional.empty();
     try {
-      new Simulation(scheduler, deltaDefect, seed)
-          .runRounds();
+      new Simulation(scheduler, deltaDefect, seed).runRounds();
     } catch (Violation e) {
       violation = Optional.of(e);
     }

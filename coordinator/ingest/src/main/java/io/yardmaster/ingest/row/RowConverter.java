@@ -1,8 +1,5 @@
 package io.yardmaster.ingest.row;
 
-import io.yardmaster.metadata.StoredColumns;
-import io.yardmaster.engine.vector.VectorBuilder;
-import io.yardmaster.protocol.Column;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import io.yardmaster.common.ErrorCode;
@@ -12,12 +9,15 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Columns;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

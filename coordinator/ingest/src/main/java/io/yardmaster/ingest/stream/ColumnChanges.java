@@ -1,10 +1,5 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.proto.TableDefinition;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -13,17 +8,22 @@ import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.ingest.row.ColumnValues;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.DataType;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
@@ -198,7 +198,10 @@ final class ColumnChanges {
     }
   }
 
-  /** A longer string limit or a dropped column affects only the rows that are rejected, and a wider range also the values that become NULL. */
+  /**
+   * A longer string limit or a dropped column affects only the rows that are rejected, and a wider
+   * range also the values that become NULL.
+   */
   private void checkTypes(Table mappedTable, boolean rejectsRow, boolean mayHaveNulledValue) {
     Map<Integer, ColumnDefinition> columnsById = indexColumns(refreshTable());
     for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
@@ -206,7 +209,9 @@ final class ColumnChanges {
       boolean acceptsMoreValues =
           current == null || current.getMaxLength() != mapped.getMaxLength();
       if ((acceptsMoreValues && rejectsRow)
-          || (current != null && !storesSameValues(mapped, current) && (rejectsRow || mayHaveNulledValue || !widensOnlyRange(mapped, current)))) {
+          || (current != null
+              && !storesSameValues(mapped, current)
+              && (rejectsRow || mayHaveNulledValue || !widensOnlyRange(mapped, current)))) {
         throw createTypeConflict(mapped);
       }
     }

@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
@@ -19,6 +18,7 @@ import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.stream.ExpressionBinder.Binding;
 import io.yardmaster.ingest.stream.ExpressionBinder.Field;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;

@@ -1,9 +1,5 @@
 package io.yardmaster.ingest.stream;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import io.yardmaster.metadata.Table;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -14,9 +10,13 @@ import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.format.MultilineRecords;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.format.TextRow;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

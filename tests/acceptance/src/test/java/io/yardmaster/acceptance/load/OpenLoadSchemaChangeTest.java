@@ -213,10 +213,7 @@ class OpenLoadSchemaChangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "v JSON, MODIFY COLUMN v STRING, Limerick, 0",
-    "v INT, DROP COLUMN v, Limerick, 1"
-  })
+  @CsvSource({"v JSON, MODIFY COLUMN v STRING, Limerick, 0", "v INT, DROP COLUMN v, Limerick, 1"})
   void failsRetryablyIfValueWasConvertedForOutdatedColumn(
       String column, String change, String value, int maxFilterRatio) throws IOException {
     assertRetryable(sendValueAfterChange(column, change, value, maxFilterRatio));

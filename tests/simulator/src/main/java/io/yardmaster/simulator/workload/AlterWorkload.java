@@ -1,8 +1,8 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
 import io.yardmaster.simulator.runtime.Scheduler;
@@ -43,7 +43,8 @@ public final class AlterWorkload {
         scheduler.drawDuration(50, 4_000),
         () -> {
           if (isRunning) {
-            List<Table> tables = List.copyOf(cluster.getCommittedImage().catalog().tables().values());
+            List<Table> tables =
+                List.copyOf(cluster.getCommittedImage().catalog().tables().values());
             if (!tables.isEmpty()) {
               changeFactor(scheduler.drawElement(tables));
             }

@@ -1,7 +1,5 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.metadata.StoredColumns;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.engine.type.Types;
@@ -15,6 +13,7 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TabletPredicates;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -24,6 +23,7 @@ import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +157,10 @@ final class DashboardWriter {
   }
 
   private DeletePredicate drawPredicate(Table table) {
-    List<Column> columns = DashboardTable.listVisibleColumns(table).stream().filter(column -> !StoredColumns.isWidened(column)).toList();
+    List<Column> columns =
+        DashboardTable.listVisibleColumns(table).stream()
+            .filter(column -> !StoredColumns.isWidened(column))
+            .toList();
     if (table.definition().getKeyModel() != KeyModel.DUPLICATE) {
       columns = columns.subList(0, DashboardTable.KEY_COLUMN_COUNT);
     }

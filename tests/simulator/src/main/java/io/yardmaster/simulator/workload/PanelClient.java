@@ -1,6 +1,5 @@
 package io.yardmaster.simulator.workload;
 
-import io.yardmaster.metadata.StoredColumns;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -8,6 +7,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.resultcache.store.CacheRead;

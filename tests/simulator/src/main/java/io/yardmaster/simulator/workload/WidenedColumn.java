@@ -7,10 +7,10 @@ import io.yardmaster.metadata.StoredColumns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.ColumnLineage;
-import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
 import java.util.List;
 
 /**
@@ -51,7 +51,8 @@ final class WidenedColumn {
     definition
         .clearColumns()
         .addAllColumns(
-            Iterables.filter(current.getColumnsList(), column -> !names.contains(column.getName())));
+            Iterables.filter(
+                current.getColumnsList(), column -> !names.contains(column.getName())));
     for (String name : names) {
       int columnId = allocateId(definition);
       definition

@@ -1,0 +1,37 @@
+# An independent test of changes without a rewrite
+
+By an independent tester (a model), of [widened columns](widened-columns.md) and [replica counts](replica-count-changes.md). The machine was shared.
+
+## An open JSON load follows a widening
+
+A CDC sink alters the table between two rows of one load, which failed that load and restarted the job.
+The load must know, for each block of 256 KiB, that no earlier statement gave a column another type. A block that was converted too early may have rounded a value.
+
+| Option | Result |
+|---|---|
+| Wait for a read barrier before each block | Rejected on paper: a round trip to the master for each 256 KiB of every JSON load |
+| Read only the local image | Wrong if the statement ran on another coordinator, and this one lags |
+| Read the local image, and start a barrier that nobody waits for | Built. When the image shows a change, the load reads the previous block's barrier. If that has the change too, the load fails as before. |
+
+The load then casts its buffered and logged rows through each generation, as a scan would. The code that added a column to them does both now.
+A load with rows on the nodes cannot change its columns (W1). It commits as a writer of the old generation if only the range grew, and no value was rejected or became NULL.
+The JSON reader turns `true` into 1 for a number before anyone knows of the change, so such a field still fails the load if its column becomes a string.
+
+The test of this found that [chunked two-phase loads were staged](bugs/chunked-precommit-staged.md).
+
+## Two earlier leads
+
+**"A voter was removed without a complete majority".** The checker was wrong. It took the factor from the table's default, which a change of existing partitions leaves at 3.
+It now takes the layout's, and `ReplicationFactorChecker` checks every change of that number.
+
+**`possibly_removed` turns on in a second export.** `ManifestRoundTripTest` shows it at seed 263, step 270, and in no earlier seed. A transaction over two tables is committed and not yet visible; one table is truncated, and the two are swapped.
+The source answers for each table with that table's own part, and says "present" twice. An import has the transaction's partitions and no swaps, and sees that one is gone.
+So the second export is the accurate one. The label stays taken in both, and only the warning in the reply to a retry differs. Not fixed.
+
+## What found nothing
+
+| Test | Size |
+|---|---|
+| Each source type widened to each allowed target, with extreme values, defaults, and whole and partial rows that omit the column | 14 source types |
+| `BEGIN` over two tables across a widening, an `UPDATE` and a reordering; `LIKE`, `AS SELECT`, `INSERT OVERWRITE`, a renamed and a dropped indexed column | By hand |
+| A recovery from a manifest that predates a widening | It is refused with `UNKNOWN_COLUMN`. |
