@@ -28,11 +28,14 @@ CHECKOUT = pathlib.Path(__file__).resolve().parents[5]
 PROXY_OFFSET = 100
 COORDINATOR_NAMES = [f"coordinator-{index}" for index in range(VOTER_COUNT + OBSERVER_COUNT)]
 VOTERS, OBSERVERS = COORDINATOR_NAMES[:VOTER_COUNT], COORDINATOR_NAMES[VOTER_COUNT:]
-NODES = [f"storage-{index}" for index in range(5)]
+NODES = [f"storage-{index}" for index in range(int(os.environ.get("NODE_COUNT", 5)))]
 MEMBERS = COORDINATOR_NAMES + NODES
 # The other nodes are added under load, so that the rebalancer has work.
 INITIAL_NODES = NODES[:3]
 clock_offsets = {}
+heap_options = dict(node="-Xms32m -Xmx200m -XX:+UseSerialGC", coordinator="-Xmx512m")
+# The launchers of the members that run another release.
+programs = {}
 
 
 def get_index(name):
@@ -102,11 +105,11 @@ def start_members(names):
     for name in names:
         native_directory = DIRECTORY / f"{name}.native"
         native_directory.mkdir(exist_ok=True)
-        heap = "-Xms32m -Xmx200m -XX:+UseSerialGC" if name in NODES else "-Xmx512m"
+        heap = heap_options["node" if name in NODES else "coordinator"]
         start_process(
             name,
             [
-                PROGRAM,
+                programs.get(name, PROGRAM),
                 "storage-node" if name in NODES else "coordinator",
                 "--config",
                 get_config_file(name),
@@ -200,7 +203,7 @@ def wait_for_nodes():
 def bootstrap_voters():
     processes = [
         subprocess.Popen(
-            [PROGRAM, "bootstrap", "--config", get_config_file(name)],
+            [programs.get(name, PROGRAM), "bootstrap", "--config", get_config_file(name)],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
@@ -293,7 +296,7 @@ def start_cluster():
 
 
 def stop_cluster():
-    kill_members([name for name in MEMBERS + ["proxy", "prometheus"] if get_pid(name)])
+    kill_members([name for name in MEMBERS + ["proxy", "prometheus", "broker"] if get_pid(name)])
     shutil.rmtree(WATERMARK_DIRECTORY, ignore_errors=True)
 
 

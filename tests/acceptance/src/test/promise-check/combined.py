@@ -1,0 +1,190 @@
+"""Runs all kinds of write, DDL and cached query on the same tables, under faults.
+
+The production benchmark runs beside them with its own checker, and its tables get the DDL too.
+
+COMBINED_SECONDS  the duration of the faults (120)
+COMBINED_SCALE    the benchmark's scale (0.1); 0 omits it
+COMBINED_FAULTS   comma-separated faults instead of FAULTS; empty for none
+"""
+
+import itertools
+import json
+import os
+import random
+import subprocess
+import time
+
+import cluster
+import routine_loads
+from assertions import check_equal, check_within, exit_with_counts, run_checks
+from client import BASE_PORT, run_sql
+from cluster import NODES, VOTERS, get_index
+from faults import FaultInjector, divert_clients
+from schema_changes import SchemaChanger, try_statement
+from step_clients import Clients, check_events, create_tables, events
+from step_model import DATABASE, PANELS, TABLES, format_probe_tag, record_event
+
+SECONDS = int(os.environ.get("COMBINED_SECONDS", 120))
+SCALE = float(os.environ.get("COMBINED_SCALE", 0.1))
+FAULTS = (
+    "kill master,kill node,pause master,kill zone,isolate master,wipe node,kill follower,"
+    "transfer master,isolate node,drain follower,cut_from_nodes master,pause follower,kill voters"
+)
+REPORT_FILE = cluster.WORK_DIRECTORY / "production.json"
+injector = FaultInjector([f"{DATABASE}.{table}" for table in TABLES])
+
+
+def get_zone(name):
+    return f"zone-{get_index(name) % len(VOTERS)}"
+
+
+def start_cluster():
+    cluster.heap_options.update(node="-Xmx768m -XX:+UseSerialGC", coordinator="-Xmx2g")
+    cluster.create_cluster(
+        dict(node_compaction_rate=1600, stale_rowset_retention="20s"), max_logged_load_bytes="4MiB"
+    )
+    for name in VOTERS:
+        cluster.append_settings(name, zone=get_zone(name))
+    cluster.start_members(NODES)
+    routine_loads.start_broker()
+    cluster.bootstrap_voters()
+    for name in NODES:
+        run_sql(
+            f"ALTER SYSTEM ADD BACKEND '{cluster.get_address(name)}'"
+            f" PROPERTIES ('tag.zone' = '{get_zone(name)}')"
+        )
+    injector.nodes = NODES.copy()
+    cluster.wait_for_nodes()
+
+
+def start_benchmark():
+    def format_addresses(first_port):
+        return ",".join(f"127.0.0.1:{first_port + get_index(name)}" for name in VOTERS)
+
+    # The driver's own lag matters only for latency, which this check does not judge.
+    options = (
+        f"--mysql {format_addresses(BASE_PORT + 40)} --http {format_addresses(BASE_PORT)}"
+        f" --database production --scale {SCALE} --tables 20 --tablets 1000 --max-lag-ms 60000"
+        f" --bi-queries-per-second {SCALE * 100} --selective-queries-per-second {SCALE * 300}"
+        f" --preload-rows 400000 --changed-rows-per-second {SCALE * 20_000} --retry-seconds 10"
+        f" --warm-up-seconds 5 --seconds {SECONDS + 15} --seed {random.randrange(1000)}"
+    )
+    with open(cluster.DIRECTORY / "benchmark.log", "w") as log, open(REPORT_FILE, "w") as report:
+        process = subprocess.Popen(
+            [cluster.PROGRAM, "benchmark", "production", *options.split()],
+            env=os.environ | {"YARDMASTER_JAVA_OPTIONS": "-Xmx4g"},
+            stdout=report,
+            stderr=log,
+        )
+    return process
+
+
+def change_production_tables():
+    cluster.wait_until(
+        lambda: "Running" in (cluster.DIRECTORY / "benchmark.log").read_text(), "the preload"
+    )
+    for table in "shipments", "scan_events":
+        changer = SchemaChanger(
+            clients.stop, "production", table, "shipment_id", "audit_code", "weight_grams BIGINT"
+        )
+        clients.start_loop(2, changer.run_change)
+
+
+def pause_routine_load():
+    job = f"ROUTINE LOAD FOR {DATABASE}.{random.choice(TABLES)}_feed"
+    try_statement("PAUSE", f"PAUSE {job}")
+    time.sleep(2)
+    cluster.wait_until(lambda: try_statement("RESUME", f"RESUME {job}"), f"RESUME {job}")
+
+
+def export_manifest():
+    arguments = "export", "--output", cluster.WORK_DIRECTORY / "backup.jsonl"
+    result = cluster.run_command(*arguments, name=random.choice(VOTERS), check=False)
+    record_event(export=result.stdout + result.stderr)
+    events["export" if result.returncode == 0 else f"export error: {result.stderr:.130}"] += 1
+    check_equal("rejected exports", list(cluster.WORK_DIRECTORY.glob("*.rejected")), [])
+
+
+def sample_plans():
+    """Counts evidence that the answers come from the mechanisms under test."""
+    tag = format_probe_tag(1, clients.senders[1].last_step)
+    for text in PANELS["join"], f"SELECT grams FROM {DATABASE}.scans WHERE tag = '{tag}'":
+        try:
+            plan = str(run_sql(f"EXPLAIN ANALYZE {text}"))
+        except Exception:
+            continue
+        record_event(plan=plan)
+        events.update(f"plan: {s}" for s in ("source=maintained", "Routed", "IndexSeek") if s in plan)
+
+
+def inject_faults():
+    faults = list(filter(None, os.environ.get("COMBINED_FAULTS", FAULTS).split(",")))
+    random.shuffle(faults)
+    deadline = time.monotonic() + SECONDS
+    for fault in itertools.cycle(faults):
+        time.sleep(random.uniform(1, 5))
+        if time.monotonic() > deadline:
+            break
+        record_event(fault=fault)
+        if fault == "kill zone":
+            zone = get_zone(cluster.find_master())
+            names = [name for name in cluster.MEMBERS if get_zone(name) == zone]
+            cluster.kill_members(names)
+            divert_clients(names, 8)
+            cluster.start_members(names)
+            cluster.wait_for_coordinators()
+        else:
+            names = injector.inject_fault(fault)
+        record_event(ended_fault=fault, members=names)
+        events[f"fault: {fault}"] += 1
+    time.sleep(max(0, deadline - time.monotonic()))
+
+
+def check_benchmark():
+    check_equal("exit status of the benchmark", benchmark.wait(), 0)
+    report = json.loads(REPORT_FILE.read_text())
+    print({name: report.get(name) for name in ("volume", "answers", "failures")})
+
+
+def check_replicas():
+    for table in TABLES:
+        check_within(
+            f"equal replicas of {table}",
+            lambda: all("OK" in row for row in run_sql(f"ADMIN CHECK TABLE {DATABASE}.{table}")),
+        )
+    check_equal("running members", list(filter(cluster.get_pid, cluster.MEMBERS)), cluster.MEMBERS)
+    for name in VOTERS:
+        log = (cluster.DIRECTORY / f"{name}.log").read_text().splitlines()
+        check_equal(f"errors in the log of {name}", [s for s in log if " ERROR " in s][:1], [])
+
+
+start_cluster()
+benchmark = SCALE and start_benchmark()
+try:
+    create_tables()
+    clients = Clients()
+    clients.start_traffic()
+    clients.start_transactions()
+    routine_loads.start_jobs(clients)
+    for name in TABLES:
+        table_changer = SchemaChanger(clients.stop, DATABASE, name, "shipment_id", "tag", "grams")
+        clients.start_loop(1.5, table_changer.run_change)
+    for interval, function in (12, pause_routine_load), (20, export_manifest), (2, sample_plans):
+        clients.start_loop(interval, function)
+    if benchmark:
+        change_production_tables()
+    print("The faults start")
+    run_checks(inject_faults, clients.stop_and_check, check_replicas)
+    if benchmark:
+        run_checks(check_benchmark)
+finally:
+    if benchmark:
+        benchmark.kill()
+check_events(
+    *(f"{size} commit" for size in ("journaled", "logged", "staged")),
+    *(f"{DATABASE}: {kind}" for kind in ("index", "widening", "replica count")),
+    *(f"{DATABASE}: finished {kind} rewrite" for kind in ("bucket", "layout")),
+    *(f"plan: {text}" for text in ("source=maintained", "Routed", "IndexSeek")),
+    *("large load", "transaction COMMIT", "update", "Kafka record", "export"),
+)
+exit_with_counts()

@@ -1,0 +1,111 @@
+"""DDL and jobs that change no answer, repeated on a table while it is loaded and queried."""
+
+import itertools
+import random
+import time
+
+import pymysql
+
+from assertions import check_equal
+from client import run_sql
+from step_clients import count_error, events
+from step_model import DATABASE, record_event
+
+REWRITE_TIMEOUT = 25
+
+
+def try_statement(kind, text):
+    """Any statement can be refused or have an unknown outcome during a fault."""
+    start_time = time.time()
+    try:
+        run_sql(text)
+        record_event(start_time=start_time, statement=text)
+        events[kind] += 1
+        return True
+    except (pymysql.MySQLError, OSError) as error:
+        record_event(start_time=start_time, statement=text, reply=error)
+        count_error(kind, error)
+
+
+class SchemaChanger:
+    def __init__(self, stop, database, table, key_column, indexed_column, widened_column):
+        self.stop, self.database, self.table = stop, database, table
+        self.name, self.key_column = f"{database}.{table}", key_column
+        self.indexed_column, self.widened_column = indexed_column, widened_column
+        self.digit_counts = itertools.count(22)
+        self.changes = [self.widen_column, self.change_buckets, self.change_replicas]
+        if database == DATABASE:
+            self.changes += [self.change_layout, self.change_columns]
+        self.pending_changes = [self.create_index]
+
+    def run_change(self):
+        if not self.pending_changes:
+            self.pending_changes = random.sample(self.changes, len(self.changes))
+            self.pending_changes.insert(0, self.replace_index)
+        self.pending_changes.pop()()
+
+    def alter_table(self, kind, clause):
+        return try_statement(f"{self.database}: {kind}", f"ALTER TABLE {self.name} {clause}")
+
+    def create_index(self):
+        self.alter_table("index", f"ADD INDEX probed ({self.indexed_column})")
+
+    def replace_index(self):
+        self.alter_table("index removal", "DROP INDEX probed")
+        self.create_index()
+
+    def widen_column(self):
+        if self.database != DATABASE:
+            self.alter_table("widening", f"MODIFY COLUMN {self.widened_column}")
+            return
+        definition = f"DECIMAL({min(38, next(self.digit_counts))}, 0)"
+        aggregation = "SUM" if self.table == "totals" else ""
+        self.alter_table("widening", f"MODIFY COLUMN grams {definition} {aggregation}")
+
+    def change_replicas(self):
+        self.alter_table("replica count", f"SET ('replication_num' = '{random.randint(3, 5)}')")
+
+    def change_columns(self):
+        aggregation = "REPLACE" if self.table == "totals" else ""
+        self.alter_table("new column", f"ADD COLUMN note INT {aggregation} AFTER sender")
+        self.stop.wait(1)
+        self.alter_table("column removal", "DROP COLUMN note")
+
+    def change_buckets(self):
+        clause = f"DISTRIBUTED BY HASH({self.key_column}) BUCKETS {random.randint(2, 7)}"
+        self.run_rewrite("bucket rewrite", clause)
+
+    def change_layout(self):
+        key_type = random.choice(["INT", "BIGINT", "LARGEINT"])
+        clauses = [f"MODIFY COLUMN shipment_id {key_type} NOT NULL"]
+        if self.table != "totals":
+            clauses.append("MODIFY COLUMN grams INT PROPERTIES ('rewrite' = 'true')")
+        if self.table == "scans":
+            clauses.append(f"ORDER BY ({random.choice(['shipment_id, step', 'shipment_id, day'])})")
+        self.run_rewrite("layout rewrite", random.choice(clauses))
+
+    def fetch_last_rewrite(self):
+        try:
+            return run_sql(
+                f"SHOW ALTER TABLE COLUMN FROM {self.database} WHERE TableName = '{self.table}'"
+                " ORDER BY JobId DESC LIMIT 1"
+            )
+        except (pymysql.MySQLError, OSError):
+            return None
+
+    def run_rewrite(self, kind, clause):
+        previous_rows = self.fetch_last_rewrite()
+        if not self.alter_table(kind, clause):
+            return
+        deadline, rows = time.monotonic() + REWRITE_TIMEOUT, None
+        while time.monotonic() < deadline and not self.stop.wait(0.3):
+            rows = self.fetch_last_rewrite()
+            if rows is not None and rows == previous_rows:
+                return
+            if rows and {"FINISHED", "CANCELLED"} & set(rows[0]):
+                record_event(rewrite=rows[0])
+                check_equal(f"state of {clause}: {rows[0]}", "FINISHED" in rows[0], True)
+                events[f"{self.database}: finished {kind}"] += 1
+                return
+        record_event(rewrite=rows)
+        try_statement("cancelled rewrite", f"CANCEL ALTER TABLE COLUMN FROM {self.name}")
