@@ -1,9 +1,12 @@
 """Runs all kinds of write, DDL and cached query on the same tables, under faults.
 
+Usage: combined.py [recovery]
+
 The production benchmark runs beside them with its own checker, and its tables get the DDL too.
+With `recovery` it does not; instead all journals are lost at the end, and restored from a backup.
 
 COMBINED_SECONDS  the duration of the faults (120)
-COMBINED_SCALE    the benchmark's scale (0.1); 0 omits it
+COMBINED_SCALE    the benchmark's scale (0.1)
 COMBINED_FAULTS   comma-separated faults instead of FAULTS; empty for none
 """
 
@@ -12,12 +15,14 @@ import json
 import os
 import random
 import subprocess
+import sys
+import threading
 import time
 
 import cluster
 import routine_loads
 from assertions import check_equal, check_within, exit_with_counts, run_checks
-from client import BASE_PORT, run_sql
+from client import BASE_PORT, run_sql, send_second_phase
 from cluster import NODES, VOTERS, get_index
 from faults import FaultInjector, divert_clients
 from schema_changes import SchemaChanger, try_statement
@@ -26,11 +31,14 @@ from step_model import DATABASE, PANELS, TABLES, format_probe_tag, record_event
 
 SECONDS = int(os.environ.get("COMBINED_SECONDS", 120))
 SCALE = float(os.environ.get("COMBINED_SCALE", 0.1))
+HAS_RECOVERY = sys.argv[1:] == ["recovery"]
 FAULTS = (
     "kill master,kill node,pause master,kill zone,isolate master,wipe node,kill follower,"
     "transfer master,isolate node,drain follower,cut_from_nodes master,pause follower,kill voters"
 )
 REPORT_FILE = cluster.WORK_DIRECTORY / "production.json"
+MANIFEST_FILE = cluster.WORK_DIRECTORY / "backup.jsonl"
+ddl_stop, ddl_threads = threading.Event(), []
 injector = FaultInjector([f"{DATABASE}.{table}" for table in TABLES])
 
 
@@ -79,15 +87,25 @@ def start_benchmark():
     return process
 
 
+def start_ddl_loop(interval, function):
+    ddl_threads.append(clients.start_loop(interval, function, stop=ddl_stop))
+
+
+def stop_ddl():
+    ddl_stop.set()
+    for thread in ddl_threads:
+        thread.join()
+
+
 def change_production_tables():
     cluster.wait_until(
-        lambda: "Running" in (cluster.DIRECTORY / "benchmark.log").read_text(), "the preload"
+        lambda: "Warming up" in (cluster.DIRECTORY / "benchmark.log").read_text(), "the preload"
     )
     for table in "shipments", "scan_events":
         changer = SchemaChanger(
-            clients.stop, "production", table, "shipment_id", "audit_code", "weight_grams BIGINT"
+            ddl_stop, "production", table, "shipment_id", "audit_code", "weight_grams BIGINT"
         )
-        clients.start_loop(2, changer.run_change)
+        start_ddl_loop(2, changer.run_change)
 
 
 def pause_routine_load():
@@ -98,7 +116,7 @@ def pause_routine_load():
 
 
 def export_manifest():
-    arguments = "export", "--output", cluster.WORK_DIRECTORY / "backup.jsonl"
+    arguments = "export", "--output", MANIFEST_FILE
     result = cluster.run_command(*arguments, name=random.choice(VOTERS), check=False)
     record_event(export=result.stdout + result.stderr)
     events["export" if result.returncode == 0 else f"export error: {result.stderr:.130}"] += 1
@@ -143,7 +161,33 @@ def inject_faults():
 def check_benchmark():
     check_equal("exit status of the benchmark", benchmark.wait(), 0)
     report = json.loads(REPORT_FILE.read_text())
-    print({name: report.get(name) for name in ("volume", "answers", "failures")})
+    print(report["volume"], report["failures"])
+    print(*(cluster.DIRECTORY / "benchmark.log").read_text().splitlines()[-1:])
+
+
+def check_recovery():
+    """The backup has open pre-commits. Half of them commit before the journals are lost."""
+    senders = [clients.add_sender() for _ in range(6)]
+    precommits = [
+        (sender, *sender.precommit_write(size))
+        for sender, size in zip(senders, ["journaled", "logged", "staged"] * 2)
+    ]
+    cluster.run_command("export", "--output", MANIFEST_FILE)
+    time.sleep(2)
+    for sender, write, label in precommits[:3]:
+        sender.finish_precommit(write, label)
+    clients.stop_and_check()
+    cluster.kill_members(VOTERS)
+    # The nodes can still hold what the DDL has dropped or replaced.
+    cluster.recover_journal(MANIFEST_FILE, "--accept", "UNKNOWN_PARTITION")
+    cluster.wait_for_coordinators()
+    clients.check_last_steps()
+    for _, _, label in precommits[:2]:
+        reply = send_second_phase(DATABASE, label, "commit")
+        check_equal(f"repeated commit: {reply}", reply.get("state"), "VISIBLE")
+    for sender, write, label in precommits[3:]:
+        sender.finish_precommit(write, label)
+    clients.check_last_steps()
 
 
 def check_replicas():
@@ -159,7 +203,7 @@ def check_replicas():
 
 
 start_cluster()
-benchmark = SCALE and start_benchmark()
+benchmark = None if HAS_RECOVERY else start_benchmark()
 try:
     create_tables()
     clients = Clients()
@@ -167,16 +211,16 @@ try:
     clients.start_transactions()
     routine_loads.start_jobs(clients)
     for name in TABLES:
-        table_changer = SchemaChanger(clients.stop, DATABASE, name, "shipment_id", "tag", "grams")
-        clients.start_loop(1.5, table_changer.run_change)
+        table_changer = SchemaChanger(ddl_stop, DATABASE, name, "shipment_id", "tag", "grams")
+        start_ddl_loop(1.5, table_changer.run_change)
     for interval, function in (12, pause_routine_load), (20, export_manifest), (2, sample_plans):
-        clients.start_loop(interval, function)
+        start_ddl_loop(interval, function)
     if benchmark:
         change_production_tables()
     print("The faults start")
-    run_checks(inject_faults, clients.stop_and_check, check_replicas)
-    if benchmark:
-        run_checks(check_benchmark)
+    run_checks(inject_faults, stop_ddl)
+    run_checks(*([check_recovery] if HAS_RECOVERY else [clients.stop_and_check, check_benchmark]))
+    run_checks(check_replicas)
 finally:
     if benchmark:
         benchmark.kill()

@@ -15,7 +15,7 @@ from client import run_sql
 from cluster import INITIAL_NODES, NODES, VOTERS
 from faults import FaultInjector, list_members
 from node_client import fetch_replicas
-from precommit import JOURNALED, STAGED, Precommit
+from precommit import JOURNALED, LOGGED, STAGED, Precommit
 
 HAS_REDO_LOGS = sys.argv[1:] != ["adopted"]
 injector = FaultInjector(["traffic.parcels", precommit.TABLE])
@@ -39,6 +39,10 @@ def count_pending_tablets():
     return cluster.fetch_metric(cluster.find_master(), "yardmaster_cluster_repair_pending_tablets")
 
 
+def count_redo_log_bytes():
+    return sum(cluster.fetch_metric(name, "yardmaster_load_redo_log_bytes") for name in VOTERS)
+
+
 def check_regained_copies():
     staged = Precommit("regained", STAGED)
     replace_disks(INITIAL_NODES[:1])
@@ -55,10 +59,14 @@ def check_repair():
 
 def check_all_disks():
     journaled, staged = Precommit("journaled", JOURNALED), Precommit("staged", STAGED)
+    redo_log_bytes = count_redo_log_bytes()
+    logged = Precommit("logged", LOGGED)
+    check_equal("the load is logged", count_redo_log_bytes() > redo_log_bytes, True)
     for name in INITIAL_NODES + VOTERS:
         replace_disks([name])
         check_repair()
     journaled.check_commit()
+    logged.check_commit()
     staged.check_commit()
 
 
@@ -88,6 +96,7 @@ def check_lost_copies():
 
 def check_decommissioning():
     staged, leaving = Precommit("decommissioned", STAGED), INITIAL_NODES[:2]
+    logged = Precommit("logged_decommissioned", LOGGED) if HAS_REDO_LOGS else None
     run_sql(f"ALTER SYSTEM ADD BACKEND {cluster.format_addresses(NODES[3:])}")
     cluster.wait_for_nodes()
     run_sql(f"ALTER SYSTEM DECOMMISSION BACKEND {cluster.format_addresses(leaving)}")
@@ -98,6 +107,7 @@ def check_decommissioning():
 
     if HAS_REDO_LOGS:
         check_within("both nodes leave before the commit", lambda: count_leaving_nodes() == 0)
+        logged.check_commit()
     else:
         time.sleep(8)
         check_equal("nodes that wait for the pre-commit", count_leaving_nodes(), 2)
@@ -117,7 +127,7 @@ def adopt_empty_tier():
     cluster.recover_journal(manifest_file)
 
 
-cluster.create_cluster(max_logged_load_bytes=0)
+cluster.create_cluster(max_logged_load_bytes="1MiB")
 cluster.start_cluster()
 if not HAS_REDO_LOGS:
     adopt_empty_tier()

@@ -1,11 +1,11 @@
-"""Journaled and staged two-phase loads into one table, for the checks of their durability."""
+"""Journaled, logged and staged two-phase loads into one table, for the checks of their durability."""
 
 from assertions import check_equal, check_within
 from client import get_status, run_sql, send_load, send_second_phase
 
 TABLE = "traffic.prepared"
-# The row counts of loads below and above max_journaled_load_bytes.
-JOURNALED, STAGED = 10, 20_000
+# Row counts. LOGGED exceeds max_journaled_load_bytes, and STAGED max_logged_load_bytes=1MiB.
+JOURNALED, LOGGED, STAGED = 10, 8_000, 100_000
 committed_row_counts = {}
 
 

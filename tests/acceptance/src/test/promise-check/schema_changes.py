@@ -7,18 +7,20 @@ import time
 import pymysql
 
 from assertions import check_equal
-from client import run_sql
+from client import COORDINATORS, connect, run_sql
 from step_clients import count_error, events
 from step_model import DATABASE, record_event
 
 REWRITE_TIMEOUT = 25
 
 
-def try_statement(kind, text):
+def try_statement(kind, text, setting=None):
     """Any statement can be refused or have an unknown outcome during a fault."""
     start_time = time.time()
     try:
-        run_sql(text)
+        with connect(random.choice(COORDINATORS)) as connection, connection.cursor() as cursor:
+            for statement in filter(None, [setting, text]):
+                cursor.execute(statement)
         record_event(start_time=start_time, statement=text)
         events[kind] += 1
         return True
@@ -35,7 +37,7 @@ class SchemaChanger:
         self.digit_counts = itertools.count(22)
         self.changes = [self.widen_column, self.change_buckets, self.change_replicas]
         if database == DATABASE:
-            self.changes += [self.change_layout, self.change_columns]
+            self.changes += [self.change_layout, self.change_columns, self.overwrite_rows]
         self.pending_changes = [self.create_index]
 
     def run_change(self):
@@ -70,6 +72,10 @@ class SchemaChanger:
         self.alter_table("new column", f"ADD COLUMN note INT {aggregation} AFTER sender")
         self.stop.wait(1)
         self.alter_table("column removal", "DROP COLUMN note")
+
+    def overwrite_rows(self):
+        statement = f"INSERT OVERWRITE TABLE {self.name} SELECT * FROM {self.name}"
+        try_statement("overwrite", statement, "SET overwrite_rejects_loads = true")
 
     def change_buckets(self):
         clause = f"DISTRIBUTED BY HASH({self.key_column}) BUCKETS {random.randint(2, 7)}"

@@ -163,6 +163,9 @@ class Sender(SenderModel):
             self.generate_write(table, random.choice(["small", "logged"]), "put")
             for table in random.sample(TABLES, random.choice([2, 3, 3]))
         ]
+        # Two statements for one table, so that DDL can come between them.
+        first = writes.pop(0)
+        writes = [first._replace(rows=first.rows[::2]), *writes, first._replace(rows=first.rows[1::2])]
         label, step = next(self.labels), self.last_step + 1
         ending = "ROLLBACK" if random.random() < 0.1 else "COMMIT"
 
@@ -194,13 +197,16 @@ class Sender(SenderModel):
 
     def run_update(self):
         """The condition on `step` makes a late attempt with an unknown outcome harmless."""
-        rows = self.generate_write("shipments", "small").rows
-        self.add_step([Write("shipments", "update", [r._replace(grams=rows[0].grams) for r in rows])])
-        statement = (
-            f"UPDATE {DATABASE}.shipments SET grams = {rows[0].grams}, step = {self.last_step}"
-            f" WHERE shipment_id IN {tuple(row.shipment_id for row in rows)}"
-            f" AND step < {self.last_step}"
+        table, operation = random.choice(
+            [("shipments", "update")] * 2 + [("shipments", "delete"), ("scans", "delete")]
         )
+        rows, step = self.generate_write(table, "small").rows, self.last_step + 1
+        rows = [row._replace(grams=rows[0].grams) for row in rows]
+        self.add_step([Write(table, operation, rows)])
+        statement = {
+            "update": f"UPDATE {DATABASE}.{table} SET grams = {rows[0].grams}, step = {step}",
+            "delete": f"DELETE FROM {DATABASE}.{table}",
+        }[operation] + f" WHERE shipment_id IN {tuple(r.shipment_id for r in rows)} AND step < {step}"
 
         def try_update():
             try:
@@ -213,7 +219,8 @@ class Sender(SenderModel):
 
         retry_until_true(try_update, statement)
         self.mark_visible(self.last_step)
-        events["update"] += 1
+        events[operation] += 1
+        self.run_load("small")
 
 
 class Clients:
@@ -228,16 +235,17 @@ class Clients:
         sender.preload_keys(key_count)
         return sender
 
-    def start_loop(self, interval, function, *arguments):
+    def start_loop(self, interval, function, *arguments, stop=None):
         def run_loop():
             try:
-                while not self.stop.wait(interval * random.uniform(0.5, 1.5)):
+                while not (stop or self.stop).wait(interval * random.uniform(0.5, 1.5)):
                     function(*arguments)
             except Exception:
                 check_equal(f"{function.__name__}{arguments}", traceback.format_exc()[-400:], None)
 
         self.threads.append(threading.Thread(target=run_loop, daemon=True))
         self.threads[-1].start()
+        return self.threads[-1]
 
     def start_traffic(self):
         """Starts the senders and readers that every release supports."""
@@ -303,7 +311,9 @@ class Clients:
         for thread in self.threads:
             thread.join()
         cluster.wait_for_coordinators()
+        self.check_last_steps()
 
+    def check_last_steps(self):
         def are_all_steps_visible():
             self.check_panels(None, TABLES, True)
             return all(sender.visible_step == sender.last_step for sender in self.senders)

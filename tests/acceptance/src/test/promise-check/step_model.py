@@ -51,8 +51,9 @@ PANELS = {
 Row = collections.namedtuple("Row", COLUMNS)
 # `operation` is "put", "partial", "update" (of existing rows only) or "delete".
 Write = collections.namedtuple("Write", "table operation rows")
-# `scans` is (count, sum, latest grams). `shipments` and `totals` are (grams, tag) or None.
-KeyState = collections.namedtuple("KeyState", TABLES, defaults=[(0, 0, 0), None, None])
+# `scans` is (count, sum, latest grams, (tag, grams) of each row with a probe tag).
+# `shipments` and `totals` are (grams, tag) or None.
+KeyState = collections.namedtuple("KeyState", TABLES, defaults=[(0, 0, 0, ()), None, None])
 history_lock = threading.Lock()
 history_file = open(cluster.WORK_DIRECTORY / "history.jsonl", "a", buffering=1)
 
@@ -69,20 +70,27 @@ def format_probe_tag(sender_id, step):
 
 
 def apply_row(state, write, row):
+    if write.operation == "delete":
+        return state._replace(**{write.table: KeyState._field_defaults[write.table]})
     if write.table == "scans":
-        return state._replace(scans=(state.scans[0] + 1, state.scans[1] + row.grams, row.grams))
+        count, total, _, probes = state.scans
+        if row.tag.startswith("probe"):
+            probes += ((row.tag, row.grams),)
+        return state._replace(scans=(count + 1, total + row.grams, row.grams, probes))
     if write.table == "totals":
         return state._replace(totals=(row.grams + (state.totals or [0])[0], row.tag))
     if write.operation == "put":
         return state._replace(shipments=(row.grams, row.tag))
-    if write.operation == "delete" or (write.operation == "update" and not state.shipments):
-        return state._replace(shipments=None)
+    if write.operation == "update" and not state.shipments:
+        return state
     return state._replace(shipments=(row.grams, state.shipments and state.shipments[1]))
 
 
 def list_contributions(state):
     """Yields what one key adds to the answers, as (measure, count, sum)."""
-    scan_count, scan_sum, latest_grams = state.scans
+    scan_count, scan_sum, latest_grams, probes = state.scans
+    for tag, grams in probes:
+        yield f"scans/{tag}", 1, grams
     if scan_count:
         yield "scans", scan_count, scan_sum
         yield "latest", 1, latest_grams
@@ -122,8 +130,6 @@ class SenderModel:
                 add_contributions(list_contributions(state), -1)
                 state = self.key_states[row.shipment_id] = apply_row(state, write, row)
                 add_contributions(list_contributions(state), 1)
-                if write.table == "scans" and row.tag.startswith("probe"):
-                    add_contributions([(f"scans/{row.tag}", 1, row.grams)], 1)
         with self.lock:
             self.last_step += 1
             for measure, (count, total) in deltas.items():
