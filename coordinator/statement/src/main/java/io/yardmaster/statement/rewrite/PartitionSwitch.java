@@ -76,7 +76,7 @@ final class PartitionSwitch {
       log.applyEntries(listSources(image), image, /* isUrgent= */ false);
       if (!awaitPublication(services.awaitReadBarrier())) {
         // A hold would only delay the loads of the table's other partitions.
-        progress.updateJob("Waiting for a commit to become visible");
+        progress.updateJob(RewriteProgress.PUBLICATION_MESSAGE);
         return POLL_INTERVAL;
       }
       if (round == MAX_ROUND_COUNT
@@ -136,19 +136,12 @@ final class PartitionSwitch {
 
   /** Returns false unless the commits in {@code image} become visible within a lease. */
   private boolean awaitPublication(MetadataImage image) {
-    List<Partition> unpublished =
+    return services.awaitPublication(
         listSources(image).stream()
             .flatMap(source -> Stream.of(source, progress.getTarget(source.id(), image)))
-            .filter(partition -> !partition.isPublishedIn(image))
-            .toList();
-    CompletableFuture<?> publication =
-        services
-            .getCluster()
-            .metadata()
-            .awaitImage(
-                later -> unpublished.stream().allMatch(partition -> partition.isPublishedIn(later)),
-                HOLD_LEASE);
-    return Futures.await(publication.handle((_, failure) -> failure == null));
+            .toList(),
+        image,
+        HOLD_LEASE);
   }
 
   private boolean isApplied(MetadataImage image) {

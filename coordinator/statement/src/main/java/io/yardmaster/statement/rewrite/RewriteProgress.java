@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * condition that the job has had no other record since (S15). Discard it after a failure.
  */
 final class RewriteProgress {
+  static final String PUBLICATION_MESSAGE = "Waiting for a commit to become visible";
+
   private static final int MAX_MESSAGE_LENGTH = 2_000;
 
   private final RewriteServices services;

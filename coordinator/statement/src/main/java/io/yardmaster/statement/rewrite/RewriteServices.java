@@ -11,7 +11,10 @@ import io.yardmaster.ingest.transaction.TargetWriter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import java.time.Duration;
+import java.util.List;
 
 /** What the steps of all rewrites share. */
 record RewriteServices(LoadService loads, DistributedQueryExecutor executor, Admission admission) {
@@ -25,6 +28,19 @@ record RewriteServices(LoadService loads, DistributedQueryExecutor executor, Adm
 
   MetadataImage awaitReadBarrier() {
     return Futures.await(getCluster().metadata().awaitReadBarrier());
+  }
+
+  /** Returns false unless the commits of {@code partitions} in {@code image} become visible. */
+  boolean awaitPublication(List<Partition> partitions, MetadataImage image, Duration timeout) {
+    List<Partition> unpublished =
+        partitions.stream().filter(partition -> !partition.isPublishedIn(image)).toList();
+    return Futures.await(
+        getCluster()
+            .metadata()
+            .awaitImage(
+                later -> unpublished.stream().allMatch(partition -> partition.isPublishedIn(later)),
+                timeout)
+            .handle((_, failure) -> failure == null));
   }
 
   /** Returns the translation of writes with {@code schema} to the targets of its table. */

@@ -36,6 +36,7 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
   private static final int BACKLOG_DELAY_FACTOR = 4;
   private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
   private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DISK_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(10);
   private static final String USER = "<rewrite>";
@@ -73,7 +74,7 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
               .toList(),
           image);
     } catch (LogApplier.MissingVersionException e) {
-      restartCopies(e.getSourceIds(), image);
+      restartCopies(e.getSourceIds());
     }
     return Duration.ZERO;
   }
@@ -87,7 +88,14 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
                     .addAllSourceIds(sourceIds)));
   }
 
-  private void restartCopies(List<Long> sourceIds, MetadataImage image) {
+  private void restartCopies(List<Long> sourceIds) {
+    MetadataImage image = services.getTransactions().getImage();
+    // A copy reads the visible version. While the missing one is later, a new copy lacks it too.
+    if (!services.awaitPublication(
+        Lists.transform(sourceIds, image::getPartition), image, PUBLICATION_TIMEOUT)) {
+      progress.updateJob(RewriteProgress.PUBLICATION_MESSAGE);
+      return;
+    }
     for (long sourceId : sourceIds) {
       int restartCount = progress.getState(sourceId).getRestartCount() + 1;
       if (restartCount > MAX_RESTART_COUNT) {

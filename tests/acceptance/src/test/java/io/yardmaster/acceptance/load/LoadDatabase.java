@@ -147,12 +147,15 @@ final class LoadDatabase {
   }
 
   void commitLabel(String label, String operationHeader) {
-    JsonNode reply =
-        curl.sendPut(
-            "/api/%s/_stream_load_2pc".formatted(name),
-            "",
-            "label:" + label,
-            operationHeader + ":commit");
+    JsonNode reply = sendCommit(label, operationHeader);
     assertThat(reply.path("state").asText()).as("%s", reply).isEqualTo("VISIBLE");
+  }
+
+  JsonNode sendCommit(String label, String operationHeader) {
+    return curl.sendPut(
+        "/api/%s/_stream_load_2pc".formatted(name),
+        "",
+        "label:" + label,
+        operationHeader + ":commit");
   }
 }
