@@ -4,7 +4,6 @@ import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,9 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** One consumer, on a virtual thread, that fetches for the readers of several topics. */
 final class Fetcher {
@@ -35,14 +33,10 @@ final class Fetcher {
           false,
           "auto.offset.reset",
           "none",
-          "fetch.max.bytes",
-          4 << 20,
           "fetch.max.wait.ms",
           200,
           "isolation.level",
           "read_committed",
-          "max.partition.fetch.bytes",
-          2 << 20,
           "max.poll.records",
           2_000,
           "receive.buffer.bytes",
@@ -51,19 +45,23 @@ final class Fetcher {
           10_000);
 
   private final Map<String, Object> settings;
+  private final FetchMemory memory;
+  private final ValueDeserializer values;
 
   /** Guarded by this. A consumer has one position in a partition, and so one reader of a topic. */
   private final Map<String, PartitionReader> readersByTopic = new HashMap<>();
 
   private boolean isClosed;
 
-  private Fetcher(Map<String, Object> settings) {
+  private Fetcher(Map<String, Object> settings, FetchMemory memory) {
     this.settings = settings;
+    this.memory = memory;
+    values = new ValueDeserializer(memory);
   }
 
   /** It ends with its last reader. */
   static Fetcher start(PartitionReader reader, Map<String, Object> settings) {
-    Fetcher fetcher = new Fetcher(settings);
+    Fetcher fetcher = new Fetcher(settings, reader.getMemory());
     Verify.verify(fetcher.tryAddReader(reader, settings));
     Thread.ofVirtual().name("kafka-fetcher").start(fetcher::runConsumer);
     return fetcher;
@@ -87,10 +85,13 @@ final class Fetcher {
   private void runConsumer() {
     Map<String, Object> consumerSettings = KafkaConnection.completeSettings(settings);
     consumerSettings.putAll(CONSUMER_SETTINGS);
+    int fetchBytes = memory.addConsumer();
+    consumerSettings.put("fetch.max.bytes", fetchBytes);
+    consumerSettings.put("max.partition.fetch.bytes", fetchBytes / 2);
     // Without a group, the consumer starts no thread.
-    try (KafkaConsumer<ByteBuffer, byte[]> consumer =
+    try (KafkaConsumer<Boolean, byte[]> consumer =
         new KafkaConsumer<>(
-            consumerSettings, new ByteBufferDeserializer(), new ByteArrayDeserializer())) {
+consumerSettings, /* keyDeserializer= */ (_, _) -> true, values)) {
       Map<String, PartitionReader> assigned = Map.of();
       for (var readers = listReaders(); !readers.isEmpty(); readers = listReaders()) {
         if (!readers.equals(assigned)) {
@@ -104,6 +105,8 @@ final class Fetcher {
       Collection<PartitionReader> readers = closeFetcher();
       readers.forEach(
           reader -> reader.failFetch(KafkaConnection.describeFailure(e), readers.size() > 1));
+    } finally {
+      memory.removeConsumer();
     }
   }
 
@@ -134,14 +137,15 @@ final class Fetcher {
         });
   }
 
-  private static void pollRecords(
-      KafkaConsumer<ByteBuffer, byte[]> consumer, Map<String, PartitionReader> readers) {
+  private void pollRecords(
+      KafkaConsumer<Boolean, byte[]> consumer, Map<String, PartitionReader> readers) {
     Set<TopicPartition> full = new HashSet<>();
     readers.values().forEach(reader -> reader.collectFullPartitions(full));
     consumer.resume(Sets.difference(consumer.paused(), full).immutableCopy());
     consumer.pause(full);
     try {
-      ConsumerRecords<ByteBuffer, byte[]> records = consumer.poll(POLL_TIMEOUT);
+      values.startPoll();
+ ConsumerRecords<Boolean, byte[]> records = consumer.poll(POLL_TIMEOUT);
       records
           .nextOffsets()
           .forEach(
@@ -149,6 +153,10 @@ final class Fetcher {
                   Objects.requireNonNull(readers.get(partition.topic()))
                       .addRecords(
                           partition.partition(), records.records(partition), next.offset()));
+    } catch (RecordDeserializationException e) {
+      if (!(e.getCause() instanceof ValueDeserializer.PollLimitException)) {
+        throw e;
+      }
     } catch (OffsetOutOfRangeException e) {
       e.offsetOutOfRangePartitions()
           .forEach(
@@ -160,6 +168,7 @@ final class Fetcher {
           .values()
           .forEach(reader -> reader.failFetch(KafkaConnection.describeFailure(e), false));
     }
+    ClientLimits.checkResponses();
     readers.values().forEach(PartitionReader::startBatches);
   }
 }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Turns the properties of CREATE and ALTER ROUTINE LOAD into records. It blocks on Kafka. */
 public final class JobEditor {
@@ -124,8 +125,18 @@ public final class JobEditor {
             || previous.keySet().containsAll(offsets.keySet())
             || !definition.getHasFixedPartitions(),
         "kafka_partitions can only name partitions that the job reads: " + previous.keySet());
-    if (isNewTopic && hasList && offsets.size() < topic.partitionCount()) {
-      definition.setHasFixedPartitions(true);
+    if (isNewTopic) {
+      List<Integer> omitted =
+          IntStream.range(0, topic.partitionCount())
+              .filter(number -> !definition.getHasFixedPartitions() || previous.containsKey(number))
+              .filter(number -> !offsets.containsKey(number))
+              .boxed()
+              .toList();
+      checkValid(
+          omitted.isEmpty(),
+          "The topic was recreated or changed, so the partitions %s need new offsets too. List them in kafka_partitions, or set only property.kafka_default_offsets"
+              .formatted(omitted));
+      checkValid(!offsets.isEmpty(), "The topic has none of the partitions " + previous.keySet());
     }
     definition.setTopicId(topic.id());
     update.setConfirmsOffsets(isNewTopic || offsets.keySet().containsAll(previous.keySet()));
@@ -163,6 +174,10 @@ public final class JobEditor {
         } else if (value.isEmpty()) {
           definition.removeClientProperties(name);
         } else {
+          checkValid(
+              !value.contains("PRIVATE KEY-----"),
+              "property.%s has a private key, which listings would show. Give the key only in property.ssl.key.pem"
+                  .formatted(name));
           definition.putClientProperties(name, value.strip());
         }
       }

@@ -48,6 +48,7 @@ final class KafkaConnection {
   private boolean isClosed;
 
   KafkaConnection(Map<String, Object> settings) {
+    ClientPatches.installPatches();
     this.settings = settings;
   }
 
@@ -182,7 +183,11 @@ final class KafkaConnection {
             .map(cause -> Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()))
             .distinct()
             .collect(Collectors.joining(": "));
-    return new YardmasterException(ErrorCode.UNAVAILABLE, "Kafka: " + causes);
+    String advice =
+        causes.contains("Timed out waiting for a node assignment")
+            ? ". No broker has answered: check kafka_broker_list, the brokers' advertised.listeners and property.security.protocol"
+            : "";
+    return new YardmasterException(ErrorCode.UNAVAILABLE, "Kafka: " + causes + advice);
   }
 
   /** Creating it resolves the brokers' names, which can block or fail. */

@@ -2,7 +2,6 @@ package io.yardmaster.routineload;
 
 import io.yardmaster.routineload.RecordBatch.FetchedRecord;
 import io.yardmaster.routineload.RecordBatch.Range;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,6 +100,10 @@ final class PartitionReader {
     return topic;
   }
 
+  FetchMemory getMemory() {
+ return memory;
+ }
+
   Map<TopicPartition, Long> getStartOffsets() {
     return startOffsets;
   }
@@ -150,13 +153,13 @@ final class PartitionReader {
   }
 
   synchronized void addRecords(
-      int partition, List<ConsumerRecord<ByteBuffer, byte[]>> records, long nextOffset) {
+      int partition, List<ConsumerRecord<Boolean, byte[]>> records, long nextOffset) {
     if (failure != null) {
       return;
     }
     Buffer buffer = getBuffer(partition);
     long byteCount = 0;
-    for (ConsumerRecord<ByteBuffer, byte[]> record : records) {
+    for (ConsumerRecord<Boolean, byte[]> record : records) {
       FetchedRecord fetched =
           new FetchedRecord(
               partition,

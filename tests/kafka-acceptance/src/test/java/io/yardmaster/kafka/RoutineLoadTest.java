@@ -264,6 +264,40 @@ class RoutineLoadTest {
   }
 
   @Test
+  void keepsEveryPartitionOfRecreatedTopic() {
+    createTopicAndTable("partial", 3);
+    createJob("partial", JSON);
+    client.executeSql("PAUSE ROUTINE LOAD FOR feeds.partial");
+    await(kafka.getAdmin().deleteTopics(List.of("partial")).all());
+    kafka.createTopic("partial", 3);
+    IntStream.range(0, 3).forEach(number -> kafka.produce("partial", number, formatRow(number)));
+
+    assertRefused(
+        "ALTER ROUTINE LOAD FOR feeds.partial FROM KAFKA ('kafka_partitions' = '1', 'kafka_offsets' = '0')",
+        "partitions [0, 2] need new offsets");
+
+    alterJob("partial", "FROM KAFKA ('kafka_partitions' = '0,1,2', 'kafka_offsets' = '0,0,1')");
+    awaitRows("partial", "0 row", "1 row");
+  }
+
+  @Test
+  void staysWithReplacementThatItHasFilled() {
+    createTopicAndTable("rebuilt", 1);
+    createTable("staged");
+    kafka.produce("rebuilt", 0, formatRow(1));
+    createJob("rebuilt", JSON);
+    client.executeSql(formatCreation("staged", JSON).replace("= 'staged'", "= 'rebuilt'"));
+    awaitRows("staged", "1 row");
+
+    client.executeSql(
+        "ALTER TABLE feeds.rebuilt REPLACE WITH TABLE staged PROPERTIES ('swap' = 'false', 'discard_concurrent_loads' = 'true')");
+    kafka.produce("rebuilt", 0, formatRow(2));
+
+    awaitPause("rebuilt", "table was dropped");
+    awaitRows("rebuilt", "1 row", "2 row");
+  }
+
+  @Test
   void appliesDeletionsAndPartialUpdatesInOrder() {
     kafka.createTopic("changes", 1);
     client.executeSql(
@@ -373,6 +407,10 @@ class RoutineLoadTest {
         "ALTER ROUTINE LOAD FOR feeds.plain FROM KAFKA ('kafka_broker_list' = '%s')"
             .formatted(kafka.getBrokerList("SSL")),
         "must repeat");
+    assertRefused(
+        "ALTER ROUTINE LOAD FOR feeds.plain FROM KAFKA ('property.sasl.password' = '%s', 'property.ssl.ca.pem' = '%s')"
+            .formatted(KafkaBrokers.PASSWORD, kafka.getCertificatePem() + "\n" + kafka.getKeyPem()),
+        "has a private key");
     String keyText = kafka.getKeyPem().lines().toList().get(1);
     assertThat(client.executeSql("SHOW ALL ROUTINE LOAD FROM feeds").toString())
         .contains("\"sasl.password\":\"***\"")

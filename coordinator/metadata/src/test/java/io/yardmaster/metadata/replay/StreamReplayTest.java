@@ -78,6 +78,20 @@ class StreamReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void swapMovesStreamOnlyToTableWithoutOne() {
+    long stagingId = createTable("staging").getObjectId();
+    swapTables(tableId, stagingId);
+    assertThat(getJob().getTableId()).isEqualTo(stagingId);
+
+    long otherJobId =
+        execute(Command.newBuilder().setCreateJob(defineStream("rebuild"))).getObjectId();
+    swapTables(stagingId, tableId);
+
+    assertThat(getJob().getTableId()).isEqualTo(stagingId);
+    assertThat(image.jobs().get(otherJobId).getTableId()).isEqualTo(tableId);
+  }
+
+  @Test
   void recoveredStreamRunsOnlyAfterItsOffsetsAreConfirmed() {
     Job.Builder recovered = defineStream("recovered").setState(Job.State.PAUSED);
     recovered.getStreamStateBuilder().setHasUnconfirmedOffsets(true);
@@ -110,6 +124,15 @@ class StreamReplayTest extends ReplayTestBase {
     assertThat(getTransactionStore(image).getTransaction(unfinishedId).getState())
         .isEqualTo(TransactionState.VISIBLE);
     assertThat(commit(first).getAbortCause()).isEqualTo(AbortCause.JOB_CHANGED);
+  }
+
+  private void swapTables(long replacedId, long replacementId) {
+    execute(
+        Command.newBuilder()
+            .setSwapTables(
+                Command.SwapTables.newBuilder()
+                    .setTableId(replacedId)
+                    .setOtherTableId(replacementId)));
   }
 
   private Job.Builder defineStream(String name) {

@@ -45,19 +45,19 @@ public final class StatementRedactor {
   private static final CharMatcher QUOTES = CharMatcher.anyOf("'\"`“”‘’");
 
   private static final String SECRET_WORD =
-      "(?:passw(?:or)?d|passphrase|pwd|secret|token|credential|keytab|signature|jaas"
+      "(?:passw(?:or)?d|passphrase|pwd|secret|token|credential|keytab|signature|jaas|auth\\.user\\.info"
           + "|connection[._-]?string|(?:access|account|api|app|encrypt(?:ion)?|private|shared|ssl)[._-]?key)";
 
   /** A property, variable or column that holds a secret. */
   private static final Pattern SECRET_NAME = Pattern.compile("(?i)" + SECRET_WORD);
 
-  /** A connection string, JSON document or URL with a secret in it. */
+  /** A connection string, JSON document, URL or PEM text with a secret in it. */
   private static final Pattern EMBEDDED_SECRET =
       Pattern.compile(
           "(?i)"
               + SECRET_WORD
               + "[\\w.-]{0,64}+[\\\\\"' ]{0,8}+[=:]|[?&]sig=|://[^\\s/:@]{0,256}+:[^\\s@]{1,256}+@"
-              + "|\\bIDENTIFIED\\s{1,8}+(?:BY|WITH)\\b");
+              + "|\\bIDENTIFIED\\s{1,8}+(?:BY|WITH)\\b|PRIVATE KEY-----");
 
   /** Every later string may be a key. */
   private static final Pattern ENCRYPTION_WORD =

@@ -39,6 +39,7 @@ class StatementRedactorTest {
         "LOAD LABEL l (DATA INFILE('a') INTO TABLE t) WITH S3 ('AWS_ACCESS_KEY'='wJal/rXU')",
         "CREATE CATALOG c PROPERTIES ('fs.azure.account.key.a' = 'wJal/rXU', 'user' = 'a')",
         "CREATE ROUTINE LOAD l ON t FROM KAFKA ('property.sasl.password' = 'wJal/rXU')",
+        "CREATE ROUTINE LOAD l ON t FROM KAFKA ('property.basic.auth.user.info' = 'wJal/rXU')",
         "SET s3_session_token = 'wJal/rXU'",
         "SELECT * FROM f(api_key => 'wJal/rXU')",
         "UPDATE t SET password = _utf8mb4'wJal/rXU' WHERE city = 'a'",
@@ -56,6 +57,7 @@ class StatementRedactorTest {
   @ValueSource(
       strings = {
         "SELECT * FROM S3(\"s3.secret_key\" = wJal/rXU)",
+        "ALTER ROUTINE LOAD FOR l FROM KAFKA ('property.ssl.ca.pem' = '-----BEGIN PRIVATE KEY----- wJal/rXU')",
         "SELECT * FROM S3(\"s3.secret_key\": \"wJal/rXU\")",
         "SELECT * FROM S3(\"s3.secret_key\" \"wJal/rXU\")",
         "SELECT * FROM S3(\"s3.secret_key\" = \"wJal\" \"rXU\")",
