@@ -9,6 +9,7 @@ import io.yardmaster.ingest.stream.RecordLoader;
 import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.metadata.Jobs;
 import io.yardmaster.metadata.proto.Job;
+import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.RejectedRecord;
 import io.yardmaster.metadata.proto.StreamBatch;
 import io.yardmaster.metadata.proto.StreamState;
@@ -84,11 +85,15 @@ final class BatchAccount implements RecordLoader.BatchListener {
                     startsWindow ? previousRejectedCount : state.getWindowStartRejectedRowCount(),
                     Math.min(ratioLimit, properties.maxErrorCount())));
     for (RecordBatch.Range range : source.ranges()) {
-      batch
-          .addOffsetsBuilder()
-          .setSource(Integer.toString(range.partition()))
-          .setExpectedOffset(range.startOffset())
-          .setOffset(range.endOffset());
+      JobUpdate.OffsetUpdate.Builder update =
+          batch
+              .addOffsetsBuilder()
+              .setSource(Integer.toString(range.partition()))
+              .setExpectedOffset(range.startOffset())
+              .setOffset(range.endOffset());
+      if (range.endEpoch() != RecordBatch.NO_EPOCH) {
+        update.setEpoch(range.endEpoch());
+      }
     }
   }
 

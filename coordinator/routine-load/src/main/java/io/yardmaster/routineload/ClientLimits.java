@@ -71,7 +71,9 @@ public final class ClientLimits {
     int bodyBytes = ByteUtils.readVarint(input);
     DataInputStream body = new DataInputStream(input);
     ByteBuffer record =
-        bodyBytes <= MAX_VALUE_BYTES ? copyRecord(body, bodyBytes) : truncateRecord(body, bodyBytes);
+        bodyBytes <= MAX_VALUE_BYTES
+            ? copyRecord(body, bodyBytes)
+            : truncateRecord(body, bodyBytes);
     return DefaultRecord.readFrom(record, baseOffset, baseTimestamp, baseSequence, logAppendTime);
   }
 

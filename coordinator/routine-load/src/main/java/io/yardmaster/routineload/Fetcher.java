@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordDeserializationException;
@@ -90,8 +92,7 @@ final class Fetcher {
     consumerSettings.put("max.partition.fetch.bytes", fetchBytes / 2);
     // Without a group, the consumer starts no thread.
     try (KafkaConsumer<Boolean, byte[]> consumer =
-        new KafkaConsumer<>(
-consumerSettings, /* keyDeserializer= */ (_, _) -> true, values)) {
+        new KafkaConsumer<>(consumerSettings, /* keyDeserializer= */ (_, _) -> true, values)) {
       Map<String, PartitionReader> assigned = Map.of();
       for (var readers = listReaders(); !readers.isEmpty(); readers = listReaders()) {
         if (!readers.equals(assigned)) {
@@ -145,24 +146,26 @@ consumerSettings, /* keyDeserializer= */ (_, _) -> true, values)) {
     consumer.pause(full);
     try {
       values.startPoll();
- ConsumerRecords<Boolean, byte[]> records = consumer.poll(POLL_TIMEOUT);
+      ConsumerRecords<Boolean, byte[]> records = consumer.poll(POLL_TIMEOUT);
       records
           .nextOffsets()
           .forEach(
               (partition, next) ->
                   Objects.requireNonNull(readers.get(partition.topic()))
-                      .addRecords(
-                          partition.partition(), records.records(partition), next.offset()));
+                      .addRecords(partition.partition(), records.records(partition), next));
     } catch (RecordDeserializationException e) {
       if (!(e.getCause() instanceof ValueDeserializer.PollLimitException)) {
         throw e;
       }
     } catch (OffsetOutOfRangeException e) {
+      Map<TopicPartition, OffsetAndMetadata> truncations =
+          e instanceof LogTruncationException truncated ? truncated.divergentOffsets() : Map.of();
       e.offsetOutOfRangePartitions()
           .forEach(
               (partition, offset) ->
                   Objects.requireNonNull(readers.get(partition.topic()))
-                      .reportMissingOffset(partition.partition(), offset));
+                      .reportMissingOffset(
+                          partition.partition(), offset, truncations.get(partition)));
     } catch (TopicAuthorizationException e) {
       Maps.filterKeys(readers, e.unauthorizedTopics()::contains)
           .values()

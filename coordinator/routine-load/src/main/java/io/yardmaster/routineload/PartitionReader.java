@@ -16,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class PartitionReader {
     final Deque<FetchedRecord> records = new ArrayDeque<>();
     long startOffset;
     long endOffset;
+    int endEpoch = RecordBatch.NO_EPOCH;
     long byteCount;
     @Nullable Range loadingRange;
 
@@ -55,7 +57,7 @@ final class PartitionReader {
   }
 
   private final String topic;
-  private final Map<TopicPartition, Long> startOffsets;
+  private final Map<TopicPartition, OffsetAndMetadata> startOffsets;
   private final JobProperties properties;
   private final FetchMemory memory;
   private final BatchPacer pacer;
@@ -78,7 +80,7 @@ final class PartitionReader {
   /** {@code loader} blocks until a batch has committed, or throws. */
   PartitionReader(
       String topic,
-      Map<Integer, Long> offsets,
+      Map<Integer, OffsetAndMetadata> offsets,
       JobProperties properties,
       FetchMemory memory,
       BatchPacer pacer,
@@ -92,7 +94,7 @@ final class PartitionReader {
     offsets.forEach(
         (partition, offset) -> {
           startOffsets.put(new TopicPartition(topic, partition), offset);
-          buffers.put(partition, new Buffer(partition, offset));
+          buffers.put(partition, new Buffer(partition, offset.offset()));
         });
   }
 
@@ -101,10 +103,10 @@ final class PartitionReader {
   }
 
   FetchMemory getMemory() {
- return memory;
- }
+    return memory;
+  }
 
-  Map<TopicPartition, Long> getStartOffsets() {
+  Map<TopicPartition, OffsetAndMetadata> getStartOffsets() {
     return startOffsets;
   }
 
@@ -153,7 +155,7 @@ final class PartitionReader {
   }
 
   synchronized void addRecords(
-      int partition, List<ConsumerRecord<Boolean, byte[]>> records, long nextOffset) {
+      int partition, List<ConsumerRecord<Boolean, byte[]>> records, OffsetAndMetadata next) {
     if (failure != null) {
       return;
     }
@@ -164,21 +166,33 @@ final class PartitionReader {
           new FetchedRecord(
               partition,
               record.offset(),
+              record.leaderEpoch().orElse(RecordBatch.NO_EPOCH),
               record.timestamp(),
               Objects.requireNonNullElse(record.value(), NO_BYTES));
       buffer.records.add(fetched);
       byteCount += fetched.getRetainedBytes();
     }
-    buffer.endOffset = nextOffset;
+    if (next.offset() > buffer.endOffset) {
+      buffer.endOffset = next.offset();
+      buffer.endEpoch = next.leaderEpoch().orElse(RecordBatch.NO_EPOCH);
+    }
     buffer.byteCount += byteCount;
     addRetainedBytes(byteCount);
   }
 
-  synchronized void reportMissingOffset(int partition, long offset) {
+  /** {@code truncation} is the offset from which Kafka has lost records, if it reports one. */
+  synchronized void reportMissingOffset(
+      int partition, long offset, @Nullable OffsetAndMetadata truncation) {
+    String cause =
+        truncation == null
+            ? "has no offset %d: Kafka has deleted or truncated its records, or the topic was recreated"
+                .formatted(offset)
+            : "was truncated to offset %d, after the job had read up to %d, so the offsets in between may have new records"
+                .formatted(truncation.offset(), offset);
     deferredFailure =
         new PauseRequest(
-            "Partition %d of topic '%s' has no offset %d: Kafka has deleted or truncated its records, or the topic was recreated. Choose where to continue with kafka_partitions and kafka_offsets in ALTER ROUTINE LOAD"
-                .formatted(partition, topic, offset),
+            "Partition %d of topic '%s' %s. Choose where to continue with kafka_partitions and kafka_offsets in ALTER ROUTINE LOAD"
+                .formatted(partition, topic, cause),
             Map.of(partition, offset));
     startBatches();
   }
@@ -239,9 +253,10 @@ final class PartitionReader {
         byteCount += record.getRetainedBytes();
         buffer.byteCount -= record.getRetainedBytes();
       }
-      long endOffset =
-          buffer.records.isEmpty() ? buffer.endOffset : buffer.records.getFirst().offset();
-      Range range = new Range(buffer.partition, buffer.startOffset, endOffset, records);
+      FetchedRecord next = buffer.records.peekFirst();
+      long endOffset = next == null ? buffer.endOffset : next.offset();
+      int endEpoch = next == null ? buffer.endEpoch : next.epoch();
+      Range range = new Range(buffer.partition, buffer.startOffset, endOffset, endEpoch, records);
       ranges.add(range);
       buffer.loadingRange = range;
       buffer.startOffset = endOffset;

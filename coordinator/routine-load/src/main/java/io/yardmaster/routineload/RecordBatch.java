@@ -8,8 +8,11 @@ import java.util.stream.Collectors;
 
 /** Consecutive records of some partitions, which commit together. */
 record RecordBatch(List<Range> ranges) {
+  /** Stands for the leader epoch of a record in a format from before Kafka 0.11. */
+  static final int NO_EPOCH = -1;
+
   /** {@code value} is empty for a tombstone. */
-  record FetchedRecord(int partition, long offset, long timeMillis, byte[] value) {
+  record FetchedRecord(int partition, long offset, int epoch, long timeMillis, byte[] value) {
     private static final long OVERHEAD_BYTES = 128;
 
     long getRetainedBytes() {
@@ -19,9 +22,11 @@ record RecordBatch(List<Range> ranges) {
 
   /**
    * The offsets from {@code startOffset} up to {@code endOffset}. Those without a record belong to
-   * aborted transactions or to their markers, or were compacted.
+   * aborted transactions or to their markers, or were compacted. The log has reached {@code
+   * endOffset} in the leader epoch {@code endEpoch}.
    */
-  record Range(int partition, long startOffset, long endOffset, List<FetchedRecord> records) {}
+  record Range(
+      int partition, long startOffset, long endOffset, int endEpoch, List<FetchedRecord> records) {}
 
   List<FetchedRecord> listRecords() {
     List<FetchedRecord> records = new ArrayList<>();
@@ -42,6 +47,7 @@ record RecordBatch(List<Range> ranges) {
               range.partition(),
               range.startOffset(),
               record.offset(),
+              record.epoch(),
               records.subList(0, recordIndex)));
     }
     List<Range> second = new ArrayList<>(ranges.subList(index, ranges.size()));
@@ -51,6 +57,7 @@ record RecordBatch(List<Range> ranges) {
             range.partition(),
             record.offset(),
             range.endOffset(),
+            range.endEpoch(),
             records.subList(recordIndex, records.size())));
     return List.of(new RecordBatch(first), new RecordBatch(second));
   }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,13 +201,21 @@ final class RoutineLoadTask {
     PartitionReader started =
         new PartitionReader(
             definition.getTopic(),
-            Maps.toMap(partitions, number -> current.getSourceOffsetsOrThrow(number.toString())),
+            Maps.toMap(partitions, number -> getPosition(current, number.toString())),
             JobProperties.decode(definition.getPropertiesMap()),
             context.memory(),
             context.pacer(),
             new BatchLoader(context, job, definition, kafka.connection())::loadBatch);
     kafka.connection().startReader(started, kafka.settings(), needsExclusiveFetcher);
     return started;
+  }
+
+  /** With the epoch, the consumer detects a log that was truncated and has grown again. */
+  private static OffsetAndMetadata getPosition(Job current, String source) {
+    return new OffsetAndMetadata(
+        current.getSourceOffsetsOrThrow(source),
+        Optional.ofNullable(current.getStreamState().getSourceEpochsMap().get(source)),
+        /* metadata= */ "");
   }
 
   private void handleFailure(Throwable failure) {

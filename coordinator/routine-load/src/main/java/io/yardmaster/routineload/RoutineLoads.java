@@ -18,7 +18,7 @@ public final class RoutineLoads {
    */
   static final int MAX_PARTITION_COUNT = 4_000;
 
-  static final int MAX_DEFINITION_BYTES = 96 << 10;
+  static final int MAX_DEFINITION_BYTES = 64 << 10;
 
   private RoutineLoads() {}
 

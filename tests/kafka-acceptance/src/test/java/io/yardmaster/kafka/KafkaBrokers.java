@@ -181,6 +181,11 @@ final class KafkaBrokers implements AutoCloseable {
     processes[index].destroyForcibly().onExit().join();
   }
 
+  /** Returns the file with the first records of partition 0 on that broker. */
+  Path getSegmentPath(int index, String topic) {
+    return directory.resolve("log" + index, topic + "-0", "0".repeat(20) + ".log");
+  }
+
   void signalBroker(int index, String signal) throws Exception {
     runCommand("kill", "-" + signal, Long.toString(processes[index].pid()));
   }

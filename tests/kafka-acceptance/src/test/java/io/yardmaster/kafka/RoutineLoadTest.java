@@ -8,9 +8,11 @@ import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -261,6 +263,31 @@ class RoutineLoadTest {
     awaitRows("reborn", "1 row");
     alterJob("reborn", "FROM KAFKA ('property.kafka_default_offsets' = 'OFFSET_BEGINNING')");
     awaitRows("reborn", "1 row", "2 row", "3 row");
+  }
+
+  @Test
+  void pausesAtLogThatWasTruncatedAndHasGrownAgain() throws Exception {
+    createTopicAndTable("shortened", 1);
+    Path segment = kafka.getSegmentPath(0, "shortened");
+    kafka.produce("shortened", 0, formatRow(1));
+    long syncedBytes = Files.size(segment);
+    kafka.produce("shortened", 0, formatRow(2));
+    createJob("shortened", JSON);
+    awaitRows("shortened", "1 row", "2 row");
+    client.executeSql("PAUSE ROUTINE LOAD FOR feeds.shortened");
+    // A power failure of the only replica.
+    kafka.killBroker(0);
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(syncedBytes);
+    }
+    kafka.startBroker(0);
+    kafka.produce("shortened", 0, formatRow(3), formatRow(4));
+
+    client.executeSql("RESUME ROUTINE LOAD FOR feeds.shortened");
+
+    awaitPause("shortened", "truncated to offset 1");
+    alterJob("shortened", "FROM KAFKA ('kafka_partitions' = '0', 'kafka_offsets' = '1')");
+    awaitRows("shortened", "1 row", "2 row", "3 row", "4 row");
   }
 
   @Test

@@ -418,6 +418,7 @@ final class MetadataGenerator {
         .setWindowStartRowCount(5)
         .setWindowStartRejectedRowCount(1)
         .setHasUnconfirmedOffsets(true)
+        .putSourceEpochs("0", 6)
         .addRejectedRecordsBuilder()
         .setSource("0")
         .setOffset(7)

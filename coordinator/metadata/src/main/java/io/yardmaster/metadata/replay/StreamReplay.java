@@ -107,6 +107,10 @@ record StreamReplay(MetadataDelta delta) {
   /** Applies the fields of a command's {@code update} that only a stream has. */
   static void applyUpdate(JobUpdate update, Job.Builder job) {
     StreamState.Builder state = job.getStreamStateBuilder();
+    if (!update.hasState()) {
+      // A user has chosen these offsets in today's log. A pause only compares its offsets.
+      update.getOffsetsList().forEach(offset -> state.removeSourceEpochs(offset.getSource()));
+    }
     if (update.getConfirmsOffsets()) {
       state.clearHasUnconfirmedOffsets();
     }
@@ -121,19 +125,22 @@ record StreamReplay(MetadataDelta delta) {
     }
   }
 
-  /** Moves each stream to the table that has taken the name of its own. */
+  /**
+   * Moves the streams of the replaced table to its replacement, unless that has one of its own. Its
+   * rows then end at the offsets of that stream, so other offsets would repeat or skip records.
+   */
   void followSwap(Command.SwapTables command) {
-    for (Job job : delta.jobs.values()) {
-      boolean isReplaced = job.getTableId() == command.getTableId();
-      boolean isExchanged =
-          job.getTableId() == command.getOtherTableId() && !command.getDropTable();
-      if (job.getIsStream() && (isReplaced || isExchanged)) {
-        putJob(
-            job.toBuilder()
-                .setTableId(isReplaced ? command.getOtherTableId() : command.getTableId())
-                .setStep(job.getStep() + 1));
+    if (listUnfinishedStreams(command.getOtherTableId()).isEmpty()) {
+      for (Job job : listUnfinishedStreams(command.getTableId())) {
+        putJob(job.toBuilder().setTableId(command.getOtherTableId()).setStep(job.getStep() + 1));
       }
     }
+  }
+
+  private List<Job> listUnfinishedStreams(long tableId) {
+    return delta.jobs.values().stream()
+        .filter(job -> job.getIsStream() && job.getTableId() == tableId && !Jobs.isFinished(job))
+        .toList();
   }
 
   /** Pauses the streams whose rows an operator has given up, and names their offsets. */
@@ -204,10 +211,15 @@ record StreamReplay(MetadataDelta delta) {
   }
 
   private void applyBatch(StreamBatch batch, Job.Builder job) {
-    batch
-        .getOffsetsList()
-        .forEach(next -> job.putSourceOffsets(next.getSource(), next.getOffset()));
     StreamState.Builder state = job.getStreamStateBuilder();
+    for (JobUpdate.OffsetUpdate next : batch.getOffsetsList()) {
+      job.putSourceOffsets(next.getSource(), next.getOffset());
+      if (next.hasEpoch()) {
+        state.putSourceEpochs(next.getSource(), next.getEpoch());
+      } else {
+        state.removeSourceEpochs(next.getSource());
+      }
+    }
     if (batch.getStartsWindow()) {
       startWindow(state);
     }

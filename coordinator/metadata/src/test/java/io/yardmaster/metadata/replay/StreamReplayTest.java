@@ -78,6 +78,20 @@ class StreamReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void keepsEpochOfOffsetUntilUserSetsThatOffset() {
+    StreamBatch.Builder batch = defineBatch("0", 0, 5);
+    batch.getOffsetsBuilder(0).setEpoch(3);
+    commitBatches(batch);
+    JobUpdate.Builder update = JobUpdate.newBuilder().setJobId(jobId);
+    update.addOffsetsBuilder().setSource("0").setExpectedOffset(5).setOffset(5);
+
+    execute(Command.newBuilder().setUpdateJob(update.clone().setState(Job.State.PAUSED)));
+    assertThat(getJob().getStreamState().getSourceEpochsMap()).isEqualTo(Map.of("0", 3));
+    execute(Command.newBuilder().setUpdateJob(update));
+    assertThat(getJob().getStreamState().getSourceEpochsMap()).isEmpty();
+  }
+
+  @Test
   void swapMovesStreamOnlyToTableWithoutOne() {
     long stagingId = createTable("staging").getObjectId();
     swapTables(tableId, stagingId);
