@@ -69,7 +69,8 @@ public final class Reservation {
     }
   }
 
-  public void release() {
+  /** Two threads may call it at once, after the last other change. */
+  public synchronized void release() {
     shrinkTo(0);
   }
 

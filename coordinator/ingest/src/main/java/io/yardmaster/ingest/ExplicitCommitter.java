@@ -176,6 +176,8 @@ final class ExplicitCommitter {
                   joint.abort(failure);
                 }
               });
+      // The load ends only with the last part, which may need this memory.
+      joint.awaitDrain(latest.schema().tableId()).thenRun(load.getMemory()::release);
     }
   }
 

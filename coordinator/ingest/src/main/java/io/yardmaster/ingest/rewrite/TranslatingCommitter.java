@@ -17,8 +17,12 @@ public record TranslatingCommitter(TransactionContext context, LoadCommitter del
       return CompletableFuture.completedFuture(load)
           .thenComposeAsync(outdated -> commitLoad(translateLoad(outdated)), context.workers());
     }
-    return CompletableFuture.completedFuture(load)
-        .thenCompose(delegate::commitLoad)
+    CompletableFuture<LoadResult> result =
+        CompletableFuture.completedFuture(load).thenCompose(delegate::commitLoad);
+    if (!context.canRepeatWrites()) {
+      return result; // The handler below would keep the rows on the heap until the outcome.
+    }
+    return result
         .exceptionallyCompose(
             failure ->
                 LoadTranslator.awaitSwitch(context, load.schema(), load.getPartitionIds(), failure)

@@ -12,6 +12,9 @@ public interface CommitSink {
 
   CompletableFuture<Outcome> commit(Commit commit, Duration timeout);
 
+  /** Told once no replica is still being sent the rows of a commit into {@code tableId}. */
+  default void recordDrain(long tableId) {}
+
   /** Gives each transaction a txn_id and a record of its own. */
   record Direct(MasterClient master) implements CommitSink {
     @Override

@@ -16,10 +16,12 @@ import io.yardmaster.metadata.proto.StagedReplicas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +36,7 @@ public final class JointCommit implements CommitSink {
   private final List<ResolvedName> names;
   private final List<Commit> parts = new ArrayList<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+  private final Map<Long, CompletableFuture<Void>> drainsByTableId = new ConcurrentHashMap<>();
   private boolean isProposed;
 
   /** {@code labels} replace those of the parts. Each lists the partitions of its rows. */
@@ -72,6 +75,16 @@ public final class JointCommit implements CommitSink {
               });
     }
     return outcome.copy();
+  }
+
+  @Override
+  public void recordDrain(long tableId) {
+    awaitDrain(tableId).complete(null);
+  }
+
+  /** Completes if the part of {@code tableId} holds no more rows before the outcome is known. */
+  public CompletableFuture<Void> awaitDrain(long tableId) {
+    return drainsByTableId.computeIfAbsent(tableId, _ -> new CompletableFuture<>());
   }
 
   /** Fails the waiting and later parts, unless the record has been proposed. */

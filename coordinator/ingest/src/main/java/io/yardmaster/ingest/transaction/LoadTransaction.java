@@ -320,6 +320,7 @@ public final class LoadTransaction {
     context.loop().checkThread();
     ended = true;
     commitStartNanos = context.loop().nanoTime();
+    writer.awaitDrain().thenRun(() -> context.sink().recordDrain(schema.tableId()));
     return proposeCommit(context, commit, deadlineNanos)
         .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
   }

@@ -56,6 +56,7 @@ final class ReplicaWriter {
   private CompletableFuture<Void> lastChunkWritten = CompletableFuture.allOf();
   private CompletableFuture<Void> windowOpened = CompletableFuture.allOf();
   private final CompletableFuture<Void> minorityAwaited = new CompletableFuture<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private EventLoop.Cancellable timer;
   private long deadlineNanos;
   private long keepAliveNanos;
@@ -109,6 +110,11 @@ final class ReplicaWriter {
   /** Completes when a majority of each tablet's voting replicas has all chunks sent so far. */
   CompletableFuture<Void> awaitMajority() {
     return lastChunkWritten;
+  }
+
+  /** Completes if it holds no more rows, unless it fails or is in the background by then. */
+  CompletableFuture<Void> awaitDrain() {
+    return drained;
   }
 
   /** Completes when a stream may send its next chunk, without which its memory is unbounded. */
@@ -268,6 +274,7 @@ final class ReplicaWriter {
     }
     if (sealed && retainedItems.getByteCount() == 0) {
       minorityAwaited.complete(null);
+      drained.complete(null);
     } else if (!windowOpened.isDone() && !isExcludingMinority) {
       updateWindow();
     }
