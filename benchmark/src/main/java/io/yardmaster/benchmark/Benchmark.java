@@ -21,7 +21,6 @@ import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.CheckResult;
-import io.yardmaster.testing.history.Violation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -172,7 +171,7 @@ final class Benchmark implements AutoCloseable {
     List<ProcessHandle> members =
         Stream.of(MemberKind.values()).flatMap(kind -> local.listProcesses(kind).stream()).toList();
     report.putSection("query_costs", QueryCosts.measure(driver, new ResourceMeter(() -> members)));
-    int violationCount = checkAnswers(report, List.of());
+    int violationCount = checkAnswers(report, CheckResult.EMPTY);
     report.printJson(outputFile);
     return violationCount;
   }
@@ -200,18 +199,18 @@ final class Benchmark implements AutoCloseable {
         new ScenarioScript(scenario, options, deployment, driver, heavyDatabase);
     report.putSection("traffic", shape);
     Timeline timeline = measureTraffic(script, shape, report);
-    int violationCount =
-        checkAnswers(report, script.verifyNodes(report, !options.skipsReplicaAudit));
+    CheckResult nodeCheck = new CheckResult(0, 0, script.verifyNodes(report, !options.skipsReplicaAudit));
+    int violationCount = checkAnswers(report, nodeCheck.plus(script.reportTransactions(report)));
     report.putFileSection("timeline", timeline.seconds());
     report.putFileSection("coordinator_timeline", timeline.coordinatorSamples());
     report.printJson(outputFile);
     return violationCount;
   }
 
-  /** Returns the number of violations, including {@code nodeViolations}. */
-  private int checkAnswers(Report report, List<Violation> nodeViolations) {
+  /** Returns the number of violations, including those of {@code scenarioCheck}. */
+  private int checkAnswers(Report report, CheckResult scenarioCheck) {
     Progress.print("Checking the history");
-    CheckResult check = new CheckResult(0, 0, nodeViolations).plus(driver.checkHistory());
+    CheckResult check = scenarioCheck.plus(driver.checkHistory());
     Progress.printViolations(check);
     report.putCheck(check);
     return check.violations().size();

@@ -8,6 +8,7 @@ import io.yardmaster.benchmark.heavy.HeavyDatabase;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Report;
 import io.yardmaster.benchmark.report.Restart;
+import io.yardmaster.benchmark.transaction.TransactionTraffic;
 import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
@@ -20,11 +21,13 @@ import io.yardmaster.testing.fault.FaultyNetwork;
 import io.yardmaster.testing.fault.FencingCheck;
 import io.yardmaster.testing.fault.RandomFaults;
 import io.yardmaster.testing.fault.ReplicaAudit;
+import io.yardmaster.testing.history.CheckResult;
 import io.yardmaster.testing.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -45,6 +48,8 @@ final class ScenarioScript {
   private final Set<String> failedCoordinators = new HashSet<>();
   private Optional<FencingCheck.Result> fencingResult = Optional.empty();
   private Optional<Restart> restart = Optional.empty();
+  private Optional<TransactionTraffic> transactions = Optional.empty();
+  private CheckResult transactionCheck = CheckResult.EMPTY;
   private boolean faultsInjected;
 
   ScenarioScript(
@@ -76,6 +81,12 @@ final class ScenarioScript {
     if (options.rewritesTables && scenario != Scenario.REWRITE) {
       traffic.startBackgroundJob(BackgroundJob.REWRITE);
     }
+    if (options.transactionWriterCount > 0) {
+      transactions =
+          Optional.of(
+              TransactionTraffic.start(
+                  deployment.coordinators(), driver.getDatabase() + "_orders", options.transactionWriterCount));
+    }
     if (scenario == Scenario.RANDOM_FAULTS) {
       injectRandomFaults(traffic, duration);
       return;
@@ -89,6 +100,18 @@ final class ScenarioScript {
       Polling.sleep(duration.dividedBy(3));
     }
     Polling.sleep(duration.dividedBy(3));
+    stopTransactions();
+  }
+
+  /** Returns the verdict on the queries of {@code --transaction-writers}. */
+  CheckResult reportTransactions(Report report) {
+    transactions.ifPresent(
+        traffic ->
+            report.putSection(
+                "transactions",
+                Map.of(
+                    "visible", traffic.countVisibleOrders(), "verified_answers", transactionCheck.verifiedCount())));
+    return transactionCheck;
   }
 
   /** Returns the MySQL addresses of the coordinators that were killed or paused. */
@@ -119,6 +142,10 @@ final class ScenarioScript {
           violations.addAll(result.violations());
         });
     return violations;
+  }
+
+  private void stopTransactions() {
+    transactionCheck = transactions.map(TransactionTraffic::stopAndCheck).orElse(CheckResult.EMPTY);
   }
 
   private Fault startEvent(Traffic traffic) {
@@ -208,6 +235,7 @@ final class ScenarioScript {
     while (DriverClock.readNanos() < endNanos) {
       faults.runRound();
     }
+    stopTransactions();
     Progress.print("Holding back the master's commands, and pausing it");
     fencingResult =
         Optional.of(

@@ -212,6 +212,12 @@ final class WorkloadOptions {
       description = "Adds two-phase writers to any scenario. The scenario checkpoints has 200.")
   Optional<Integer> checkpointWriterCount = Optional.empty();
 
+  @Option(
+      names = "--transaction-writers",
+      paramLabel = "COUNT",
+      description = "Adds writers of transactions over three tables, and their readers.")
+  int transactionWriterCount;
+
   @Option(names = "--rewrites", description = "Adds the work of the scenario rewrite to any other.")
   boolean rewritesTables;
 

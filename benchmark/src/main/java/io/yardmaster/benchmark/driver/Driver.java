@@ -238,7 +238,7 @@ public final class Driver implements AutoCloseable {
     return history;
   }
 
-  String getDatabase() {
+  public String getDatabase() {
     return database;
   }
 
