@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -14,7 +15,10 @@ import io.yardmaster.metadata.history.LabelRowState;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps a taken label from being reported as loaded into a table that lacks its rows (S7). */
@@ -22,7 +26,13 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
 
   /** Fails with {@code LABEL_EXISTS} if {@code result} describes a load into another table. */
   CompletableFuture<LoadResult> checkResult(LoadResult result) {
-    if (!result.duplicate()) {
+    return checkTables(context, List.of(request), result);
+  }
+
+  /** Like {@link #checkResult}, for a transaction with one of {@code requests} for each table. */
+  static CompletableFuture<LoadResult> checkTables(
+      TransactionContext context, List<LoadRequest> requests, LoadResult result) {
+    if (!result.duplicate() || requests.isEmpty()) {
       return CompletableFuture.completedFuture(result);
     }
     // The master or a peer may have reported a transaction that the local index still lacks.
@@ -30,7 +40,31 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
         .cluster()
         .metadata()
         .awaitReadBarrier()
-        .thenApplyAsync(image -> checkDuplicate(result, image.catalog()), context.workers());
+        .thenApplyAsync(
+            image -> {
+              Map<String, LoadResult> resultsByTable = new TreeMap<>();
+              for (LoadRequest request : requests) {
+                resultsByTable.put(
+                    request.table().name(),
+                    new DuplicateLabelCheck(context, request).checkDuplicate(result, image.catalog()));
+              }
+              return mergeNotices(resultsByTable);
+            },
+            context.workers());
+  }
+
+  /** The remedy for one table would load the rows of the others twice. */
+  private static LoadResult mergeNotices(Map<String, LoadResult> resultsByTable) {
+    LoadResult first = resultsByTable.values().iterator().next();
+    if (resultsByTable.values().stream().allMatch(first::equals)) {
+      return first;
+    }
+    return addNotice(
+        first,
+        "Its rows in %s were or may have been removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. Its other rows may still be stored, so load only missing rows under another label"
+            .formatted(
+                Maps.filterValues(resultsByTable, result -> !result.notice().isEmpty()).keySet().stream()
+                    .collect(Collectors.joining("', '", "'", "'"))));
   }
 
   private LoadResult checkDuplicate(LoadResult result, Catalog catalog) {

@@ -74,12 +74,17 @@ final class ExplicitCommitter {
             .addAllPartitionIds(
                 tables.stream().flatMap(table -> table.partitionIds().stream()).sorted().toList())
             .build();
+    List<LoadRequest> requestsWithRows =
+        tables.stream()
+            .filter(table -> !table.partitionIds().isEmpty())
+            .map(table -> createRequest(table, label, deadlineNanos))
+            .toList();
     Member member = new Member(loadLabel, tables, deadlineNanos);
     return context
         .findEarlierResult(first.schema().databaseId(), loadLabel)
         .or(() -> tryCommitInGroup(member))
         .orElseGet(() -> commitAlone(member))
-        .thenCompose(new DuplicateLabelCheck(context, first.request())::checkResult);
+        .thenCompose(result -> DuplicateLabelCheck.checkTables(context, requestsWithRows, result));
   }
 
   private Optional<CompletableFuture<LoadResult>> tryCommitInGroup(Member member) {

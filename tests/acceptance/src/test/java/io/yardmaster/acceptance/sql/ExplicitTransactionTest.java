@@ -75,6 +75,36 @@ class ExplicitTransactionTest {
     assertThat(executeSql(reader, COUNTS)).containsExactly("1|2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "orders | rows in 'orders' were or may have been removed",
+        "items | rows in 'items' were or may have been removed",
+        "orders items | CLEAN LABEL `first`"
+      })
+  void repetitionSaysWhichTablesHaveLostTheRows(String truncatedTables, String expectedMessage)
+      throws SQLException {
+    beginOrder("BEGIN WITH LABEL first", 1);
+    execute("COMMIT");
+    for (String table : truncatedTables.split(" ", -1)) {
+      execute("TRUNCATE TABLE " + table);
+    }
+    beginOrder("BEGIN WITH LABEL first", 1);
+
+    assertThatThrownBy(() -> execute("COMMIT")).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void labelOfOneTableDoesNotAnswerForAnother() throws SQLException {
+    execute("INSERT INTO orders WITH LABEL first VALUES (1, 1, 'new')");
+    beginOrder("BEGIN WITH LABEL first", 1);
+
+    assertThatThrownBy(() -> execute("COMMIT"))
+        .hasMessageContaining("Nothing was loaded into table 'items': label=first");
+  }
+
   @Test
   void singleTableKeepsItsLabelAndOrder() throws SQLException {
     execute(
