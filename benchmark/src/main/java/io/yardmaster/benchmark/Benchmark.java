@@ -199,7 +199,8 @@ final class Benchmark implements AutoCloseable {
         new ScenarioScript(scenario, options, deployment, driver, heavyDatabase);
     report.putSection("traffic", shape);
     Timeline timeline = measureTraffic(script, shape, report);
-    CheckResult nodeCheck = new CheckResult(0, 0, script.verifyNodes(report, !options.skipsReplicaAudit));
+    CheckResult nodeCheck =
+        new CheckResult(0, 0, script.verifyNodes(report, !options.skipsReplicaAudit));
     int violationCount = checkAnswers(report, nodeCheck.plus(script.reportTransactions(report)));
     report.putFileSection("timeline", timeline.seconds());
     report.putFileSection("coordinator_timeline", timeline.coordinatorSamples());

@@ -85,7 +85,9 @@ final class ScenarioScript {
       transactions =
           Optional.of(
               TransactionTraffic.start(
-                  deployment.coordinators(), driver.getDatabase() + "_orders", options.transactionWriterCount));
+                  deployment.coordinators(),
+                  driver.getDatabase() + "_orders",
+                  options.transactionWriterCount));
     }
     if (scenario == Scenario.RANDOM_FAULTS) {
       injectRandomFaults(traffic, duration);
@@ -110,7 +112,10 @@ final class ScenarioScript {
             report.putSection(
                 "transactions",
                 Map.of(
-                    "visible", traffic.countVisibleOrders(), "verified_answers", transactionCheck.verifiedCount())));
+                    "visible",
+                    traffic.countVisibleOrders(),
+                    "verified_answers",
+                    transactionCheck.verifiedCount())));
     return transactionCheck;
   }
 

@@ -23,9 +23,11 @@ final class OrderTables {
 
   static List<String> formatCreateStatements(String database) {
     return Stream.of(
-          "orders (writer INT, id INT) UNIQUE KEY (writer, id) DISTRIBUTED BY HASH (id) BUCKETS 2",
-          "items (writer INT, id INT, quantity INT) DUPLICATE KEY (writer, id) DISTRIBUTED BY HASH (id, quantity) BUCKETS 3",
-          "totals (writer INT, order_count BIGINT SUM) AGGREGATE KEY (writer) DISTRIBUTED BY HASH (writer) BUCKETS 1").map(definition -> "CREATE TABLE %s.%s".formatted(database, definition)).toList();
+            "orders (writer INT, id INT) UNIQUE KEY (writer, id) DISTRIBUTED BY HASH (id) BUCKETS 2",
+            "items (writer INT, id INT, quantity INT) DUPLICATE KEY (writer, id) DISTRIBUTED BY HASH (id, quantity) BUCKETS 3",
+            "totals (writer INT, order_count BIGINT SUM) AGGREGATE KEY (writer) DISTRIBUTED BY HASH (writer) BUCKETS 1")
+        .map(definition -> "CREATE TABLE %s.%s".formatted(database, definition))
+        .toList();
   }
 
   /** Returns the statements of one transaction, without its COMMIT. */

@@ -38,7 +38,8 @@ public final class TransactionTraffic implements AutoCloseable {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final List<CompletableFuture<Void>> clients = new ArrayList<>();
 
-  private TransactionTraffic(List<CoordinatorClient> coordinators, String database, int writerCount) {
+  private TransactionTraffic(
+      List<CoordinatorClient> coordinators, String database, int writerCount) {
     this.coordinators = coordinators;
     this.database = database;
     checker = new OrderChecker(writerCount);
@@ -150,7 +151,8 @@ public final class TransactionTraffic implements AutoCloseable {
   private static Map<Integer, List<Double>> readCounts(ResultSet result) throws SQLException {
     Map<Integer, List<Double>> countsByWriter = new HashMap<>();
     while (result.next()) {
-      List<Double> counts = countsByWriter.computeIfAbsent(result.getInt(1), _ -> new ArrayList<>());
+      List<Double> counts =
+          countsByWriter.computeIfAbsent(result.getInt(1), _ -> new ArrayList<>());
       for (int column = 2; column <= result.getMetaData().getColumnCount(); column++) {
         counts.add(result.getDouble(column));
       }

@@ -18,8 +18,8 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Keeps a taken label from being reported as loaded into a table that lacks its rows (S7). */
 record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
@@ -46,7 +46,8 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
               for (LoadRequest request : requests) {
                 resultsByTable.put(
                     request.table().name(),
-                    new DuplicateLabelCheck(context, request).checkDuplicate(result, image.catalog()));
+                    new DuplicateLabelCheck(context, request)
+                        .checkDuplicate(result, image.catalog()));
               }
               return mergeNotices(resultsByTable);
             },
@@ -63,7 +64,9 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
         first,
         "Its rows in %s were or may have been removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. Its other rows may still be stored, so load only missing rows under another label"
             .formatted(
-                Maps.filterValues(resultsByTable, result -> !result.notice().isEmpty()).keySet().stream()
+                Maps.filterValues(resultsByTable, result -> !result.notice().isEmpty())
+                    .keySet()
+                    .stream()
                     .collect(Collectors.joining("', '", "'", "'"))));
   }
 

@@ -22,11 +22,10 @@ public record TranslatingCommitter(TransactionContext context, LoadCommitter del
     if (!context.canRepeatWrites()) {
       return result; // The handler below would keep the rows on the heap until the outcome.
     }
-    return result
-        .exceptionallyCompose(
-            failure ->
-                LoadTranslator.awaitSwitch(context, load.schema(), load.getPartitionIds(), failure)
-                    .thenCompose(_ -> commitLoad(load)));
+    return result.exceptionallyCompose(
+        failure ->
+            LoadTranslator.awaitSwitch(context, load.schema(), load.getPartitionIds(), failure)
+                .thenCompose(_ -> commitLoad(load)));
   }
 
   private BufferedLoad translateLoad(BufferedLoad load) {
