@@ -32,8 +32,8 @@ The `bi` scenario at scale 0.1 on a heavily shared machine, with all three coord
 53 MB, and all 1,839 answers were right. At that scale most partitions are too small to be saved, so this shows the mechanism and not its gain.
 
 **G28 is not shown.** At full size, with queries routed to owners and a kill after 65 s of warm-up, the files had 624, 604 and 259 MB and the coordinators served again after 10 s. In the next 15 s they restored only 3, 94 and 5
-states, and started scans of 274 million rows. The script's timeout lost the latencies. The busy partitions had gaps, and the write rate cannot have saved everything by then. Probably the plans also got other
-owners than before; that was not verified.
+states, and started scans of 274 million rows. The script's timeout lost the latencies. The busy partitions had gaps, and the write rate cannot have saved everything by then. A restart also lost the
+assignments of owners, which a smaller run [confirmed](bugs/owners-lost-at-restart.md). This run was not repeated with that fix.
 
 ## Tests
 
@@ -47,6 +47,6 @@ check. Both now count tablets.
 ## Not done
 
 - **A kill loses each partition that was loaded in its last 250 ms,** which is every busy one. The fix is to log the written rows before their commit, and to pass them to `DeltaStore` again after the restart.
-- The assignment of owners does not know which coordinator has a plan's files, and a peer offers only what it has in memory.
+- A coordinator that restarts alone does not get its busy tables back, so their files are not used. A peer offers only what it has in memory.
 - Key indexes, key filters, the joins of `DerivedData`, cost accounts and `PlanHistory` are not saved. Each is learned again in a few runs or scans.
 - A snapshot that is being written retains its state's runs, which is not counted if a merge has replaced them meanwhile.

@@ -9,6 +9,7 @@ import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
+import io.yardmaster.cluster.ownership.OwnerPlanFile;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.ErrorCode;
@@ -180,7 +181,14 @@ public final class Coordinator implements AutoCloseable {
   private void startComponents() {
     MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()));
     NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
-    serveClients(joinCluster(stateMachine, transport), transport);
+    ClusterContext cluster = joinCluster(stateMachine, transport);
+    cluster
+        .ownership()
+        .attachPlanFile(
+            new OwnerPlanFile(
+                settings.get(CoordinatorSettings.DATA_DIRECTORY).resolve("owner-plan"),
+                startExecutor("owner-plan")));
+    serveClients(cluster, transport);
   }
 
   private ClusterContext joinCluster(MetadataStateMachine stateMachine, NettyTransport transport) {

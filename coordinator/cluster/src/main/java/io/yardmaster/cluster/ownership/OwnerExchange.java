@@ -8,6 +8,7 @@ import io.yardmaster.cluster.proto.OwnerPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator exchanges with the master's {@link OwnerBalancer} in its heartbeats: the cost
@@ -21,6 +22,9 @@ public final class OwnerExchange {
   private volatile OwnerRanking ranking = new OwnerRanking(Map.of());
   private volatile OwnerPlan plan = OwnerPlan.getDefaultInstance();
   private volatile boolean hasMasterPlan;
+
+  /** Guarded by this. */
+  private @Nullable OwnerPlanFile file;
 
   /**
    * Adds the costs since the last call to {@code heartbeat}, and the plan if the master has none.
@@ -39,11 +43,26 @@ public final class OwnerExchange {
   }
 
   /** Keeps the previous assignments if {@code status} is that of a master without a plan. */
-  public void updatePlan(ClusterStatus status) {
+  public synchronized void updatePlan(ClusterStatus status) {
     hasMasterPlan = status.hasOwnerPlan();
     if (status.hasOwnerPlan() && !status.getOwnerPlan().equals(plan)) {
-      plan = status.getOwnerPlan();
-      ranking = OwnerRanking.decodePlan(status.getOwnerPlan());
+      setPlan(status.getOwnerPlan());
+      if (file != null) {
+        file.savePlan(plan);
+      }
+    }
+  }
+
+  /** Uses the plan in {@code planFile} until a master has one, and saves the later ones there. */
+  void attachFile(OwnerPlanFile planFile) {
+    OwnerPlan savedPlan = planFile.readPlan();
+    synchronized (this) {
+      file = planFile;
+      if (hasMasterPlan) {
+        planFile.savePlan(plan);
+      } else {
+        setPlan(savedPlan);
+      }
     }
   }
 
@@ -55,5 +74,10 @@ public final class OwnerExchange {
 
   OwnerRanking getRanking() {
     return ranking;
+  }
+
+  private void setPlan(OwnerPlan newPlan) {
+    plan = newPlan;
+    ranking = OwnerRanking.decodePlan(newPlan);
   }
 }

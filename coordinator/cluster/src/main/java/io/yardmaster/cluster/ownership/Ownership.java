@@ -35,6 +35,9 @@ public interface Ownership {
   /** Counts a query that has run here as an owner's work. */
   void recordQuery(WorkKey key, long cpuNanos);
 
+  /** Restores the master's assignments from {@code file}, and keeps that up to date. Blocks. */
+  void attachPlanFile(OwnerPlanFile file);
+
   /** Returns the peers that may hold a copy of a cache entry. */
   List<String> listEntryOwners();
 

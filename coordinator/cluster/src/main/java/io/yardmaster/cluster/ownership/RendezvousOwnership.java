@@ -90,6 +90,11 @@ public final class RendezvousOwnership implements Ownership {
   }
 
   @Override
+  public void attachPlanFile(OwnerPlanFile file) {
+    exchange.attachFile(file);
+  }
+
+  @Override
   public List<String> listEntryOwners() {
     return liveCoordinators.get().stream()
         .map(CoordinatorStatus::getRpcAddress)

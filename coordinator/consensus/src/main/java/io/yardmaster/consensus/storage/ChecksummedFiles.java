@@ -59,7 +59,7 @@ public final class ChecksummedFiles {
   }
 
   /** Throws {@link DamagedFileException} if {@code file} is missing or fails its checksum. */
-  static <M> M readMessage(Path file, Parser<M> parser) throws IOException {
+  public static <M> M readMessage(Path file, Parser<M> parser) throws IOException {
     if (Files.notExists(file) || Files.size(file) < HEADER_BYTES) {
       throw new DamagedFileException(file, "it is missing or truncated");
     }

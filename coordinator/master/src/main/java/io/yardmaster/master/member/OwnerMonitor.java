@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.cluster.ownership.InitialOwnerPlan;
 import io.yardmaster.cluster.ownership.OwnerBalancer;
 import io.yardmaster.cluster.ownership.OwnerCandidates;
 import io.yardmaster.cluster.ownership.WorkKey;
@@ -20,12 +21,10 @@ public final class OwnerMonitor {
   private static final Logger logger = LoggerFactory.getLogger(OwnerMonitor.class);
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
 
-  /** Until then, a coordinator that a new master has not heard of may well be alive. */
-  private static final Duration START_DELAY = Duration.ofSeconds(3);
-
   private final MasterContext masterContext;
   private final CoordinatorMonitor coordinators;
   private final OwnerCandidates candidates = new OwnerCandidates();
+  private final InitialOwnerPlan initialPlan = new InitialOwnerPlan();
   private final OwnerBalancer balancer;
   private final long startNanos;
   private boolean hasPlan;
@@ -41,29 +40,35 @@ public final class OwnerMonitor {
     masterContext.scheduleRepeatedly(ROUND_INTERVAL, this::runRound);
   }
 
-  /** A new master takes over the first plan that a coordinator still has, so nothing moves. */
+  /** Until the first round, each coordinator keeps the plan that it has, and reports it. */
   public void recordHeartbeat(CoordinatorStatus status, ClusterStatus.Builder reply) {
     balancer.recordCosts(status.getWorkCostsList());
-    if (!hasPlan && status.getOwnerPlan().getAssignmentsCount() > 0) {
-      balancer.adoptPlan(status.getOwnerPlan());
-      hasPlan = true;
-    }
     if (hasPlan) {
       reply
           .setOwnerPlan(balancer.getPlan())
           .setOwnedCores(balancer.getCores(status.getRpcAddress()));
+    } else {
+      initialPlan.offerPlan(status.getOwnerPlan());
     }
   }
 
   private void runRound() {
+    List<CoordinatorStatus> members = coordinators.listStatuses();
     List<CoordinatorStatus> liveCoordinators =
-        candidates.updateCandidates(coordinators.listStatuses(), masterContext.nanoTime());
+        candidates.updateCandidates(members, masterContext.nanoTime());
     if (liveCoordinators.isEmpty()
-        || !masterContext.getImage().supports(Feature.OWNER_ASSIGNMENTS)
-        || !masterContext.hasElapsed(START_DELAY, startNanos)) {
+        || !masterContext.getImage().supports(Feature.OWNER_ASSIGNMENTS)) {
       return;
     }
-    hasPlan = true;
+    if (!hasPlan) {
+      if (!initialPlan.isSettled(
+          Duration.ofNanos(masterContext.nanoTime() - startNanos),
+          /* areAllServing= */ liveCoordinators.size() == members.size())) {
+        return;
+      }
+      balancer.adoptPlan(initialPlan.getPlan());
+      hasPlan = true;
+    }
     List<WorkKey> movedKeys =
         balancer.runRound(
             liveCoordinators,
