@@ -83,6 +83,17 @@ Several tests set `max_logged_load_bytes`, so that their loads stay staged. An i
 | `ReplicaCheckTest.skipsNoTabletIfTheCoordinatorsStartBeforeTheNodes` lets the first pass end incomplete | Right: the manual lets later jobs retry. All 192 replicas must still be read, 2 s later. With the handover of retries between passes removed, the test fails. Why the pass now ends earlier is not known. |
 | `RebalancerTest` lost `spreadsBusyPartitionsOverBalancedNodes` and the expiry of long histories | Both tested a deleted rule. `HeatPlannerTest` covers spreading, and the expiry between minutes 11 and 13. No test requires an exactly even result on balanced nodes any more; the design no longer promises one. |
 
+## Owners and the cache on disk
+
+Read by an independent tester (a model); no defect was put into the code for these verdicts.
+
+| Change | Verdict |
+|---|---|
+| `CacheCostTest.limitsTheScansThatBypassALaggingEntry` replaces the test of the rule for each entry | Right: the same 50 queries, with bounds on both sides. The tolerance is 500 ms instead of 200, which is the interval of the new retries. No test has two entries that share the limiter, which is its purpose. |
+| In `RendezvousOwnershipTest`, a failed probe no longer moves the delta owner | The design changed, and the new assertion is as exact. |
+| `CacheDifferentialTest` also compares during each fault | Stricter, though the seeds now give other sequences |
+| `KeyedViewTest.answersAtEveryImageWithoutAScan` counts tablets, without the background verification | Stricter: the old check could not fail. The verification would scan. |
+
 ## Changes for the key index
 
 | Change | Verdict |
