@@ -19,6 +19,9 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Comparing the coordinators' metadata](metadata-digest.md)
 - [Catching up when a snapshot copy outlasts the log](snapshot-catch-up.md)
 - [Stored row counts and sizes](partition-statistics.md)
+- [Widening a column without a rewrite](widened-columns.md)
+- [Changing the replica count](replica-count-changes.md)
+- [Rewriting a table while it is loaded](rewrites.md)
 
 ## Storage node and engine
 
@@ -47,6 +50,8 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Metadata at a million tablets and 50 million labels](metadata-scale.md)
 - [Placement: fewer nodes per partition](placement.md)
 - [Placement follows heat](heat-placement.md)
+- [Zones, and faults under production traffic](zones.md)
+- [The master's work follows change, not size](master-background-work.md)
 - [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
 - [Repairing a pre-committed load](precommit-durability.md)
@@ -77,6 +82,10 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Where production traffic spends its time](production-bottlenecks.md)
 - [Production traffic at full scale](full-scale-writes.md)
 - [Two-phase loads of real size share a redo log](shared-precommits.md)
+- [Commit logs: proof on the nodes that a pre-commit has committed](commit-logs.md)
+- [Where the time of a checkpoint goes](checkpoints.md)
+- [Routine Load](routine-load.md)
+- [Transactions over several tables](explicit-transactions.md)
 
 ## SQL and queries
 
@@ -123,6 +132,10 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Look-up joins](look-up-joins.md)
 - [Key filters](key-filters.md)
 - [Secondary indexes](secondary-indexes.md)
+- [Owners of cached queries](query-owners.md)
+- [The cache after an overload](cache-overload.md)
+- [The result cache on disk](cache-on-disk.md)
+- [What BI queries cost the coordinators](bi-costs.md)
 
 ## Testing
 

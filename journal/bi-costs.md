@@ -68,3 +68,17 @@ ran in two sessions, and all answers equalled a scan.
 | Never picked up | 52 | It evaluates all keys of one hub | `incremental` |
 
 The last two include 8 and 11 ms of the nodes' time for loads.
+
+## Later checks
+
+**Routing has not slowed selective queries.** Three alternating runs on an idle 32-core VM, with 8 million rows on a tmpfs, seed 43, a warm-up of 45 s and a window of 20 s:
+
+| Build | Queries, p50 / p99 in ms | Loads | Coordinator cores |
+|---|---|---|---|
+| Before owners and the cache on disk | 4.3 / 20, 4.5 / 24, 4.6 / 20 | 31 / 67, 32 / 88, 31 / 56 | 7.2, 7.9, 7.4 |
+| With them | 6.3 / 30, 4.7 / 21, 3.6 / 16 | 42 / 86, 33 / 68, 25 / 50 | 11.0, 7.7, 5.8 |
+
+So the slow run above was probably its cold start on 35 million rows.
+
+**G25's query is not uncached.** In a profile at a third of the scale, on shared cores, the build of a view took 21% of the coordinators' CPU time and all running queries 8%. None of the 1,322 queries was answered.
+That fits the guess that they wait for a view with a group for each row. A build has no early end when its groups turn out to be as many as its rows.

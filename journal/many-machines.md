@@ -69,3 +69,55 @@ Closing the key index's shared memory arenas took 6% of the coordinators' CPU ti
 ## Third run: with owners of cached queries
 
 **Question.** With each costly query on one or two owners, does a third of the target hold with its panels, through the peak? If so, what stops the whole target? And how long do loads stall when the master or a zone fails at that size?
+
+New machines of the same sizes, on builds from the hour in which routing, the cache on disk and zones landed. Each row is **one run,** with its own seed but for the last two. *Peak* is ten seconds of twice the bytes.
+No checked answer was wrong. The target has 20 large loads a minute for each MB/s; the first two runs have the driver's default of 40, as the earlier ones did.
+
+| Run | Traffic | Most that other tenants took of a coordinator | Loads | Queries | Coordinator cores |
+|---|---|---|---|---|---|
+| 1 | 333 MB/s with a peak, 1,000 simple queries a second | 9% | 1,159 / 4,824 | 33 / 936 | 18 |
+| 2 | The same with 333 BI and 3,333 selective queries instead. One driver lagged. | 6% | 879 / 7,600 | 25 / 1,028 | 3.0 to 4.1 each |
+| 3 | The same with half as many loads, and 200 simple queries too. One driver lagged. | 10% | 1,479 to 2,862 / 21,000 to 29,000, by driver | **Collapse for 35 s;** 179 failed | 27 |
+| 4 | As 3 without a peak, from a cold start | **48%,** and 45% of the master | **Collapse from the warm-up on** | Most failed | |
+| 5 | Three quarters of 3 | **54%** | 707 / 16,893 | 68 / 1,549 | 25 |
+| 6 | The same, with request and compiler threads at nice 10 and cache builds at 15 | **48%** | 928 / 34,983 | 47 / 2,808 | 25 |
+
+**The collapse of the second visit is gone at its traffic:** the queries' p99 fell from 44 s to 0.9 s, and that of loads from 21 s to 4.8 s. The coordinators' own CPU time is even, at 2.6 to 3.3 cores.
+**But a third of the target is not sustained,** so the whole target was not tried.
+
+| Mean ms of large loads, on one driver | prepare | parse | forward | Cluster's backlog | queue | write | commit | publish |
+|---|---|---|---|---|---|---|---|---|
+| Run 1 | 70 | 66 | 83 | **550** | 52 | 221 | 81 | 49 |
+| Run 2, its slowest 1% | 82 | 85 | **5,185** | 569 | 204 | 1,618 | 107 | 113 |
+| Run 3 | 284 | 298 | 464 | 0 | 372 | 459 | 109 | 394 |
+
+| Share of the time | User | Kernel and tunnels | Other tenants | Idle |
+|---|---|---|---|---|
+| Coordinators, run 1 | 29-37% | 15-22% | 1-9% | 39-55% |
+| Coordinators, run 3 | 43-61% | 12-25% | 1-10% | 12-35% |
+| Storage machines, median of runs 1 and 3 | 21-22% | 10-15% | 1% | 57-67% |
+
+What stands in the way, in order:
+
+1. **The coordinators' CPU in the peak.** The mean already takes 45 to 88% of six machines, and the target allows four for a third. No single method has over 6%; merging the cache's runs has 9%, keyed views 8% and, in a process's first minutes, the compiler 24%.
+2. **A slow coordinator keeps its share.** Owners are assigned by their work, not by what a machine can do, and clients keep sending it a sixth of the bodies. In runs 4 to 6 one or two machines had half of their cores.
+3. **Memory under saturation.** In run 3 the live heap of two coordinators grew from 3.5 to over 9 GB, and one then lost its leader for 15 s. After the run 1.8 GB were live, so it is no leak. [Three changes](cache-overload.md) followed. With them, runs 4 to 6 had no full collection, though up to 12 GB after a marking cycle.
+4. **Versions, with 40 loads for each MB/s.** Run 1 published 23,500 rowsets a second, and the nodes merge 21,500. With the target's larger loads that wait is 0.
+5. **One owner for the hottest table.** In run 2 it sent 275 MB/s, and its peers 113 to 192. Owners are now [added sooner](large-groups.md#who-groups) on small machines. Runs 4 to 6 have that, and are too disturbed to show its gain.
+
+Lower priorities for bulk threads about halved the event loops' wait for a core on the undisturbed machines, but no latency improved, so they were not built.
+
+### Faults
+
+With a zone for each rack, 60 MB/s and 120 queries a second from one driver. The other two drivers had missed the start time, because preallocating their heaps took 25 s. The faults of run 4 met a collapsed cluster, and show nothing.
+
+| Fault | Longest stall in ms | Worst p99 in 5 s: loads, panels |
+|---|---|---|
+| None | 135 to 350 | 375 to 610, 32 to 99 |
+| The master is killed | 409 | 821, 218 |
+| The master is paused for 8 s | 963 | 8,201, 7,203; probably the clients of the paused coordinator |
+| An observer is killed, and starts after 10 s | 229 | 803, 242 |
+| A zone's 112 nodes are killed | 409 | 1,615, 458 |
+| They return after 45 s | 330 | 626, 85 |
+
+No request failed. These stalls meet G28 at a third of its nodes, but at a sixteenth of the target's bytes.
