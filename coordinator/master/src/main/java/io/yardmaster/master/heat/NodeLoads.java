@@ -112,6 +112,14 @@ public final class NodeLoads {
         : node.load + HOST_WEIGHT * node.host.getMeanLoad() + RACK_WEIGHT * node.rack.getMeanLoad();
   }
 
+  /** Returns by how much {@link #getPlacementCost} rises for each unit of load on the node. */
+  public double getPlacementCostPerLoad(long nodeId) {
+    NodeState node = statesByNodeId.get(nodeId);
+    return node == null
+        ? 1
+        : 1 + HOST_WEIGHT / node.host.nodeCount + RACK_WEIGHT / node.rack.nodeCount;
+  }
+
   public double getMeanLoad() {
     return meanLoad;
   }

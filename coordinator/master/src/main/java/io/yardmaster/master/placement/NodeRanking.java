@@ -1,5 +1,6 @@
 package io.yardmaster.master.placement;
 
+import io.yardmaster.master.heat.NodeLoads;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class NodeRanking {
           Comparator.comparingDouble(Candidate::load)
               .thenComparingInt(Candidate::tieBreaker)
               .thenComparingLong(candidate -> candidate.node().getId()));
+  private final ToDoubleFunction<StorageNode> getChargeFactor;
   private final RandomGenerator random;
 
   /**
@@ -30,9 +32,28 @@ final class NodeRanking {
 
   NodeRanking(
       List<StorageNode> nodes, ToDoubleFunction<StorageNode> getLoad, RandomGenerator random) {
+    this(nodes, getLoad, _ -> 1, random);
+  }
+
+  /** {@code getChargeFactor} converts an added load to the unit of {@code getLoad}. */
+  private NodeRanking(
+      List<StorageNode> nodes,
+      ToDoubleFunction<StorageNode> getLoad,
+      ToDoubleFunction<StorageNode> getChargeFactor,
+      RandomGenerator random) {
+    this.getChargeFactor = getChargeFactor;
     this.random = random;
     nodes.forEach(
         node -> candidates.add(new Candidate(node, getLoad.applyAsDouble(node), random.nextInt())));
+  }
+
+  static NodeRanking ofPlacementCosts(
+      List<StorageNode> nodes, NodeLoads loads, RandomGenerator random) {
+    return new NodeRanking(
+        nodes,
+        node -> loads.getPlacementCost(node.getId()),
+        node -> loads.getPlacementCostPerLoad(node.getId()),
+        random);
   }
 
   /** Chooses the least loaded of the nodes that share least with {@code chosen}, and charges it. */
@@ -55,7 +76,8 @@ final class NodeRanking {
     }
     unavoidablePenalties.merge(chosen.size(), bestPenalty, Math::min);
     candidates.remove(best);
-    candidates.add(new Candidate(best.node(), best.load() + addedLoad, random.nextInt()));
+    double charge = addedLoad * getChargeFactor.applyAsDouble(best.node());
+    candidates.add(new Candidate(best.node(), best.load() + charge, random.nextInt()));
     return Optional.of(best.node());
   }
 }

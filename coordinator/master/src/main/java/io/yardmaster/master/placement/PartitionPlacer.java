@@ -65,8 +65,7 @@ final class PartitionPlacer {
     rankingByLoad =
         Suppliers.memoize(
             () ->
-                new NodeRanking(
-                    candidates, node -> loads.get().getPlacementCost(node.getId()), random));
+                NodeRanking.ofPlacementCosts(candidates, loads.get(), random));
   }
 
   List<Placement> placePartitions(Table table, int[] bucketCounts) {

@@ -61,7 +61,7 @@ class HeatPlacementTest extends HeatFixture {
     addPartition("cold", 2);
 
     assertThat(countNodes("hot", 1)).isGreaterThanOrEqualTo(2 * NARROW_NODE_COUNT);
-    assertThat(countNodes("hot", 2)).isGreaterThanOrEqualTo(3 * NARROW_NODE_COUNT);
+    assertThat(countNodes("hot", 2)).isGreaterThanOrEqualTo(4 * NARROW_NODE_COUNT);
     assertThat(countNodes("cold", 2)).isEqualTo(NARROW_NODE_COUNT);
     ClusterStatus status = getServices().context().health().getStatus();
     assertThat(status.getHeat().getPartitions(0).getPartitionId())

@@ -43,7 +43,9 @@ abstract class ScriptedFixture {
   /** Covers a repair, an election, and two rounds of the master's periodic checks. */
   static final Duration SETTLE_TIME = Duration.ofSeconds(20);
 
-  final Scheduler scheduler = new Scheduler(1, null);
+  /** No script may depend on its seed, so check a new one with several. */
+  final Scheduler scheduler = new Scheduler(Long.getLong("yardmaster.scripted.seed", 1), null);
+
   final SimulatedCluster cluster =
       new SimulatedCluster(
           scheduler,
