@@ -14,8 +14,11 @@ public record Move(
     StorageNode destination,
     MoveReason reason,
     int deniedPauseCount) {
-  /** From then on, the destination is so slow that only a pause lets it catch up. */
-  private static final int MAX_DENIED_PAUSE_COUNT = 10;
+  /**
+   * About a minute of retries. From then on, the destination is so slow that only a pause lets it
+   * catch up. journal/bugs/heat-tests-passed-by-seed.md has the distribution.
+   */
+  private static final int MAX_DENIED_PAUSE_COUNT = 60;
 
   public Move(TabletKey tablet, long sourceNodeId, StorageNode destination, MoveReason reason) {
     this(tablet, sourceNodeId, destination, reason, 0);
