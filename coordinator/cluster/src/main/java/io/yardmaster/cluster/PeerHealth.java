@@ -1,5 +1,9 @@
 package io.yardmaster.cluster;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.Leader;
 import com.google.protobuf.MessageLite;
 import io.yardmaster.cluster.proto.Probe;
 import io.yardmaster.cluster.topology.Topology;
@@ -41,6 +45,24 @@ public final class PeerHealth {
   /** Returns false from a failed probe until one succeeds, and keeps probes going meanwhile. */
   public boolean checkHealth(String address) {
     return getWatchdog(address).checkHealth();
+  }
+
+  /**
+   * Returns a listener that suspects each master that this coordinator loses. Otherwise the first
+   * call to a paused one would wait for a probe of its own, after the election.
+   */
+  public LeadershipListener createMasterListener(String ownAddress) {
+    AtomicReference<String> masterAddress = new AtomicReference<>(ownAddress);
+    return new LeadershipListener() {
+      @Override
+      public void onLeaderChange(Optional<Leader> leader) {
+        String address = leader.map(Leader::address).orElse(ownAddress);
+        String previousAddress = masterAddress.getAndSet(address);
+        if (!previousAddress.equals(address) && !previousAddress.equals(ownAddress)) {
+          getWatchdog(previousAddress).suspectPeer();
+        }
+      }
+    };
   }
 
   /** Like {@link PeerClient#call}, but times out early if the peer fails a probe. */

@@ -53,6 +53,7 @@ final class PeerWatchdog {
   private final AtomicLong nextCallNumber = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
   private volatile boolean healthy = true;
+  private volatile boolean isSuspect;
   private volatile long lastReplyNanos;
 
   /** The connection that broke under a call, until it has carried {@link #PADDED_PROBE}. */
@@ -74,7 +75,21 @@ final class PeerWatchdog {
     if (!healthy) {
       scheduleCheck();
     }
-    return healthy;
+    return healthy && !isSuspect;
+  }
+
+  /** Probes the peer at once. Until its answer it gets no new work, but its calls continue. */
+  void suspectPeer() {
+    isSuspect = true;
+    client
+        .call(address, PROBE, Probe.getDefaultInstance(), PROBE_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                healthy = false;
+              }
+              isSuspect = false;
+            });
   }
 
   /** Returns a copy of {@code reply} that times out early if a probe fails. */

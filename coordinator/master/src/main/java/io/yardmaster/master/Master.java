@@ -130,6 +130,7 @@ public final class Master implements LeadershipListener {
             heartbeat,
             topology,
             loop);
+    journal.addListener(peerHealth.createMasterListener(ownAddress));
     ClusterContext cluster =
         new ClusterContext(
             settings,
