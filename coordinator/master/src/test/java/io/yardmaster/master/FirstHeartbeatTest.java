@@ -1,5 +1,9 @@
 package io.yardmaster.master;
 
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.protocol.Reply;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Epochs;
@@ -24,6 +28,7 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
   private static final Duration MOMENT = Duration.ofMillis(10);
 
   private final List<Request> requests = new ArrayList<>();
+  private CompletableFuture<Void> replyGate = CompletableFuture.completedFuture(null);
   private long nodeId;
   private long oldEpoch;
   private MasterContext newContext;
@@ -41,7 +46,7 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
         stub.journal(),
         (address, trafficClass, request, timeout) -> {
           requests.add(request);
-          return stub.storageClient().call(address, trafficClass, request, timeout);
+          return replyGate.thenCompose(_ -> stub.storageClient().call(address, trafficClass, request, timeout));
         },
         stub.peerClient(),
         stub.peerServer(),
@@ -92,6 +97,25 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
     assertThat(describeRequests())
         .containsExactly(
             "probe", "HEARTBEAT in the new epoch", "ABORT_TRANSACTIONS in the new epoch");
+  }
+
+  @Test
+  void answersHeldCommandOfNodeThatIsDroppedDuringItsProbe() {
+    failOver(BeginEpoch.newBuilder());
+    replyGate = new CompletableFuture<>();
+    List<Reply> replies = new ArrayList<>();
+    new NodeCommands(newContext).publishVersions(nodeId, List.of(), replies::add);
+
+    Command.Builder drop =
+        Command.newBuilder().setDropNodes(Command.DropNodes.newBuilder().addAddresses("b:1"));
+    newContext.propose(
+        JournalRecord.newBuilder().setCommand(CommandRecord.newBuilder().setCommand(drop)), _ -> {});
+    loop.runFor(MOMENT);
+    replyGate.completeExceptionally(new TimeoutException());
+    loop.runFor(MOMENT);
+
+    assertThat(newContext.getImage().nodes()).doesNotContainKey(nodeId);
+    assertThat(replies).hasSize(1);
   }
 
   private void failOver(BeginEpoch.Builder record) {

@@ -206,7 +206,16 @@ public final class MasterContext {
       Runnable sendProbe,
       Duration heartbeatDelay,
       Runnable sendHeartbeat) {
-    pendingCommands.deferHeartbeat(nodeId, sendProbe, sendHeartbeat);
+    pendingCommands.deferHeartbeat(
+        nodeId,
+        sendProbe,
+        () -> {
+          if (getImage().nodes().containsKey(nodeId)) {
+            sendHeartbeat.run();
+          } else {
+            pendingCommands.releaseCommands(nodeId); // A dropped node gets no heartbeat.
+          }
+        });
     if (probeDelay.compareTo(heartbeatDelay) < 0) {
       schedule(probeDelay, () -> pendingCommands.sendDeferredProbe(nodeId));
     }
