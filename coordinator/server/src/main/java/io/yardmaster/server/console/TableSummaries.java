@@ -1,5 +1,6 @@
 package io.yardmaster.server.console;
 
+import java.lang.ref.SoftReference;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
@@ -27,7 +28,10 @@ final class TableSummaries {
   }
 
   private final Map<Long, Summary> summariesByTableId = new HashMap<>();
-  private MetadataImage previousImage = MetadataImage.EMPTY;
+
+  /** After the console is closed, this image would grow into a second copy of the metadata. */
+  private SoftReference<MetadataImage> lastImage = new SoftReference<>(MetadataImage.EMPTY);
+
   private List<Long> previousDeadNodeIds = List.of();
 
   synchronized List<Overview.TableRow> listTables(MetadataImage image, Topology topology) {
@@ -63,6 +67,11 @@ final class TableSummaries {
 
   @SuppressWarnings("ReferenceEquality") // Loads leave a layout the same object.
   private void applyChanges(MetadataImage image) {
+    MetadataImage previousImage = lastImage.get();
+    if (previousImage == null) {
+      previousImage = MetadataImage.EMPTY;
+      summariesByTableId.clear();
+    }
     MapDifferences.forEachDifference(
         previousImage.partitions(),
         image.partitions(),
@@ -82,7 +91,7 @@ final class TableSummaries {
             summariesByTableId.remove(tableId);
           }
         });
-    previousImage = image;
+    lastImage = new SoftReference<>(image);
   }
 
   private void addVersions(@Nullable Partition partition, int sign) {
