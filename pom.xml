@@ -178,6 +178,7 @@
         <artifactId>jspecify</artifactId>
         <version>1.0.1</version>
       </dependency>
+      <!-- MapDifferences reads its private fields. MapDifferencesTest checks another version. -->
       <dependency>
         <groupId>org.pcollections</groupId>
         <artifactId>pcollections</artifactId>

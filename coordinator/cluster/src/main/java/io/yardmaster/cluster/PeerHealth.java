@@ -1,22 +1,22 @@
 package io.yardmaster.cluster;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Optional;
-import io.yardmaster.consensus.LeadershipListener;
-import io.yardmaster.consensus.Leader;
 import com.google.protobuf.MessageLite;
 import io.yardmaster.cluster.proto.Probe;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Probes the coordinators whose replies are late, and answers their probes. Thread-safe. */
 public final class PeerHealth {

@@ -1,9 +1,5 @@
 package io.yardmaster.master;
 
-import io.yardmaster.metadata.proto.CommandRecord;
-import io.yardmaster.protocol.Reply;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Epochs;
@@ -14,12 +10,16 @@ import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +46,8 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
         stub.journal(),
         (address, trafficClass, request, timeout) -> {
           requests.add(request);
-          return replyGate.thenCompose(_ -> stub.storageClient().call(address, trafficClass, request, timeout));
+          return replyGate.thenCompose(
+              _ -> stub.storageClient().call(address, trafficClass, request, timeout));
         },
         stub.peerClient(),
         stub.peerServer(),
@@ -109,7 +110,8 @@ class FirstHeartbeatTest extends ActiveMasterTestBase {
     Command.Builder drop =
         Command.newBuilder().setDropNodes(Command.DropNodes.newBuilder().addAddresses("b:1"));
     newContext.propose(
-        JournalRecord.newBuilder().setCommand(CommandRecord.newBuilder().setCommand(drop)), _ -> {});
+        JournalRecord.newBuilder().setCommand(CommandRecord.newBuilder().setCommand(drop)),
+        _ -> {});
     loop.runFor(MOMENT);
     replyGate.completeExceptionally(new TimeoutException());
     loop.runFor(MOMENT);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -27,6 +28,29 @@ class MapDifferencesTest {
       assertDifferences(earlier, versions.getLast());
       assertDifferences(versions.getLast(), earlier);
     }
+  }
+
+  /**
+   * Fails if a version of PCollections no longer shares subtrees in the way that the class expects.
+   * A comparison of all keys would take 10,000 times as long.
+   */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void skipsSharedSubtrees() {
+    int size = 300_000;
+    PSortedMap<Long, Object> map = TreePMap.empty();
+    for (long id = 0; id < size; id++) {
+      map = map.plus(id, "old");
+    }
+    List<Long> ids = new ArrayList<>();
+
+    for (long id = 0; id < size; id++) {
+      PSortedMap<Long, Object> next = id % 2 == 0 ? map.plus(id, "new") : map.minus(id);
+      MapDifferences.forEachDifference(map, next, (changedId, _, _) -> ids.add(changedId));
+      map = next;
+    }
+
+    assertThat(ids).hasSize(size).isSorted();
   }
 
   private static void assertDifferences(

@@ -63,9 +63,7 @@ final class PartitionPlacer {
     reusableNodeIds.removeIf((long id) -> getReplicaCount.applyAsInt(id) > maxReusedReplicaCount);
     loads = Suppliers.memoize(this::forecastLoads);
     rankingByLoad =
-        Suppliers.memoize(
-            () ->
-                NodeRanking.ofPlacementCosts(candidates, loads.get(), random));
+        Suppliers.memoize(() -> NodeRanking.ofPlacementCosts(candidates, loads.get(), random));
   }
 
   List<Placement> placePartitions(Table table, int[] bucketCounts) {

@@ -19,14 +19,16 @@ class NodeRankingTest {
   void hotReplicasEvenOutTheLoadsOfNodesOnTheirOwnHosts() {
     List<StorageNode> nodes =
         LongStream.rangeClosed(1, 10)
-            .mapToObj(id -> StorageNode.newBuilder().setId(id).setAddress("host" + id + ":1").build())
+            .mapToObj(
+                id -> StorageNode.newBuilder().setId(id).setAddress("host" + id + ":1").build())
             .toList();
     NodeLoads loads = new NodeLoads(MetadataImage.EMPTY, HeatMap.EMPTY, nodes);
     nodes.subList(0, 5).forEach(node -> loads.addLoad(node.getId(), 0.2));
     NodeRanking ranking = NodeRanking.ofPlacementCosts(nodes, loads, new SplittableRandom(1));
 
     for (int replica = 0; replica < 40; replica++) {
-      loads.addLoad(ranking.chooseNode(List.of(), REPLICA_LOAD).orElseThrow().getId(), REPLICA_LOAD);
+      loads.addLoad(
+          ranking.chooseNode(List.of(), REPLICA_LOAD).orElseThrow().getId(), REPLICA_LOAD);
     }
 
     assertThat(nodes)

@@ -1,6 +1,5 @@
 package io.yardmaster.server.console;
 
-import java.lang.ref.SoftReference;
 import io.yardmaster.cluster.topology.Topology;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.Database;
@@ -9,6 +8,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.statement.support.Tables;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -60,6 +60,7 @@ final class JournalChecker {
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
   private final SetMultimap<Long, Long> tabletIdsBySegmentId = HashMultimap.create();
   private final Set<Long> discardedTxnIds = new HashSet<>();
+  private final Set<Long> txnIdsWithVisibleSegments = new HashSet<>();
   private final Set<Long> forcedTxnIds = new HashSet<>();
   private final Set<Long> journaledTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
@@ -428,17 +429,18 @@ final class JournalChecker {
 
   private void checkAtomicVisibility(Visible record) {
     long txnId = record.getTxnId();
+    boolean hadVisibleSegments = txnIdsWithVisibleSegments.remove(txnId);
     for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
       Partition partition = image.partitions().get(write.getPartitionId());
       if (partition == null) {
         continue;
       }
       long excess = partition.visibleVersion() - write.getVersion();
-      // A segment may be ahead of the partitions that it serves, and never behind.
+      // Only a segment that an earlier record has made visible may have gone on since.
       boolean isExpected =
           Companions.isSegment(partition)
-              ? excess >= 0
-              : record.getSegmentsOnly() ? excess < 0 : excess == 0;
+              ? (hadVisibleSegments ? excess >= 0 : excess == 0)
+              : (record.getSegmentsOnly() ? excess < 0 : excess == 0);
       scheduler.checkRule(
           isExpected,
           Rule.S6,
@@ -448,6 +450,7 @@ final class JournalChecker {
           write);
     }
     if (record.getSegmentsOnly()) {
+      txnIdsWithVisibleSegments.add(txnId);
       scheduler.incrementCounter("visible: segments only");
     }
   }

@@ -3,11 +3,11 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
-import io.yardmaster.cluster.proto.AdminRequest;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,7 +33,8 @@ class PausedMasterTest extends ScriptedFixture {
     CompletableFuture<LoadResult> load = startLoad(writer.getServices(), /* twoPhase= */ false);
     scheduler.runFor(Duration.ofMillis(400));
 
-    assertThat(load).isCompletedWithValueMatching(result -> result.state() == TransactionState.VISIBLE);
+    assertThat(load)
+        .isCompletedWithValueMatching(result -> result.state() == TransactionState.VISIBLE);
     owner.getProcess().resume();
     scheduler.runFor(SETTLE_TIME);
     findOwnerAddress(writer);
