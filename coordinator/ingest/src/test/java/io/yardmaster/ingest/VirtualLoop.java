@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** An event loop on a virtual clock, which the test thread runs. */
-final class VirtualLoop implements EventLoop {
+public final class VirtualLoop implements EventLoop {
   private record Task(long dueNanos, long number, AtomicReference<Runnable> action) {}
 
   private final PriorityQueue<Task> tasks =

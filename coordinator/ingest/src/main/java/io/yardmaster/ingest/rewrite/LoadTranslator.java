@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.rewrite;
 
+import io.yardmaster.metadata.Table;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -24,12 +25,12 @@ public final class LoadTranslator {
   public LoadTranslator(TransactionContext context, WriteSchema schema, MetadataImage image) {
     this.context = context;
     inputSchema = schema;
+    Table table = image.catalog().tables().get(schema.tableId());
     translator =
-        schema.isOutdatedIn(image)
+        table != null
+                && (schema.isOutdatedIn(image) || !RowTranslator.listMissingColumns(table, schema).isEmpty())
             ? new RowTranslator(
-                image.catalog().getTable(schema.tableId()),
-                schema,
-                context.cluster().settings().get(CoordinatorSettings.TIME_ZONE))
+                table, schema, context.cluster().settings().get(CoordinatorSettings.TIME_ZONE))
             : null;
   }
 

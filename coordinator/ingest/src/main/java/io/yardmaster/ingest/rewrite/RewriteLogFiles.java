@@ -1,6 +1,9 @@
 package io.yardmaster.ingest.rewrite;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.admission.SpillSpace;
 import io.yardmaster.common.ErrorCode;
@@ -32,7 +35,7 @@ final class RewriteLogFiles {
     }
   }
 
-  private record Location(SharedFile file, SpillFile.Extent extent) {}
+  private record Location(SharedFile file, SpillFile.Extent extent, HashCode checksum) {}
 
   private static final class Entry {
     final List<Location> records = new ArrayList<>(1);
@@ -61,9 +64,10 @@ final class RewriteLogFiles {
       lastFile = new SharedFile(space.new QueryFiles().createFile());
     }
     SharedFile shared = lastFile;
+    byte[] bytes = record.toByteArray();
     SpillFile.Extent extent;
     try {
-      extent = shared.file.appendBytes(record.toByteArray());
+      extent = shared.file.appendBytes(bytes);
     } catch (YardmasterException e) {
       // Later extents would have wrong offsets after a partial write.
       lastFile = null;
@@ -74,7 +78,7 @@ final class RewriteLogFiles {
     shared.recordCount++;
     totalBytes += extent.length();
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
-    entry.records.add(new Location(shared, extent));
+    entry.records.add(new Location(shared, extent, Hashing.crc32c().hashBytes(bytes)));
     entry.rowCount +=
         record.getRowsList().stream().mapToLong(rows -> rows.getBatch().getRowCount()).sum();
   }
@@ -91,12 +95,21 @@ final class RewriteLogFiles {
     return getEntry(key).records.size();
   }
 
+  /** Removes an entry that the disk has damaged, so that its partition is copied again. */
   RewriteLogRecord readRecord(EntryKey key, int index) {
     Location location = getEntry(key).records.get(index);
     try {
-      return RewriteLogRecord.parseFrom(location.file().file.readBytes(location.extent()));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
+      byte[] bytes = location.file().file.readBytes(location.extent());
+      if (!Hashing.crc32c().hashBytes(bytes).equals(location.checksum())) {
+        throw new IOException("the checksum of " + location.extent() + " differs");
+      }
+      return RewriteLogRecord.parseFrom(bytes);
+    } catch (IOException | YardmasterException e) {
+      removeEntry(key);
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot read %s of the rewrite log: %s".formatted(key, e.getMessage()),
+          e);
     }
   }
 

@@ -3,6 +3,7 @@ package io.yardmaster.ingest.row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
@@ -41,7 +42,7 @@ public final class RowTranslator {
   /**
    * One written column.
    *
-   * @param inputIndex -1 for an added key column
+   * @param inputIndex -1 for a column that the input lacks, which gets its default
    * @param converted its definition, if its values need a conversion
    */
   private record Output(Column column, int inputIndex, @Nullable ColumnDefinition converted) {}
@@ -72,6 +73,8 @@ public final class RowTranslator {
       outputs.add(output == null ? new Output(key, -1, null) : output);
     }
     outputs.addAll(outputsById.values());
+    listMissingColumns(table, input)
+        .forEach(column -> outputs.add(new Output(column.getColumn(), -1, column)));
     schema =
         new WriteSchema(
             table.databaseId(),
@@ -80,6 +83,36 @@ public final class RowTranslator {
             input.partial(),
             table.definition().getDistribution().getColumnIdsList());
     marker = DeleteMarker.of(table, input);
+  }
+
+  /**
+   * Returns the value columns that were added after {@code input} began, and that a write can no
+   * longer omit: they select the bucket, or a rewrite has made them NOT NULL without a default.
+   */
+  public static List<ColumnDefinition> listMissingColumns(Table table, WriteSchema input) {
+    TableDefinition definition = table.definition();
+    if (definition.getKeyModel() == KeyModel.UNIQUE) {
+      return List.of(); // It allows neither change, and its writes may omit any value column.
+    }
+    List<Integer> distributionIds = definition.getDistribution().getColumnIdsList();
+    List<Integer> inputIds = Lists.transform(input.columns(), Column::getColumnId);
+    List<ColumnDefinition> missing = new ArrayList<>();
+    for (ColumnDefinition candidate :
+        Iterables.skip(definition.getColumnsList(), definition.getKeyColumnCount())) {
+      Column column = candidate.getColumn();
+      boolean isRequired =
+          distributionIds.contains(column.getColumnId())
+              || (candidate.getFormerIdsCount() > 0
+                  && !column.getNullable()
+                  && !column.hasDefaultValue());
+      if (isRequired
+          && !inputIds.contains(column.getColumnId())
+          && !input.hasEarlierGeneration(column)
+          && candidate.getFormerIdsList().stream().noneMatch(inputIds::contains)) {
+        missing.add(candidate);
+      }
+    }
+    return missing;
   }
 
   /** Returns whether a conversion keeps the order of any two values that stay different. */
@@ -99,14 +132,12 @@ public final class RowTranslator {
       Output output = outputs.get(index);
       DataType type = output.column().getType();
       ColumnDefinition converted = output.converted();
-      if (output.inputIndex() < 0) {
-        vectors[index] =
-            Vector.of(type, Values.fromLiteral(output.column().getDefaultValue(), type))
-                .repeat(0, rows.getRowCount());
-      } else {
-        Vector values = rows.getColumn(output.inputIndex());
-        vectors[index] = converted == null ? values : convertValues(converted, values, rows);
-      }
+      Vector values =
+          output.inputIndex() < 0
+              ? Vector.of(type, Values.fromLiteral(output.column().getDefaultValue(), type))
+                  .repeat(0, rows.getRowCount())
+              : rows.getColumn(output.inputIndex());
+      vectors[index] = converted == null ? values : convertValues(converted, values, rows);
     }
     return Batch.of(rows.getRowCount(), vectors);
   }
@@ -116,7 +147,11 @@ public final class RowTranslator {
     DeletePredicate.Builder result = predicate.toBuilder();
     for (DeleteCondition.Builder condition : result.getConditionsBuilderList()) {
       ColumnDefinition column = columnsByFormerId.get(condition.getColumn().getColumnId());
-      if (column != null && !tryTranslateCondition(condition, column)) {
+      // Rows that were copied after the column was dropped lack its values.
+      if (column == null
+          ? table.getColumns().stream()
+              .noneMatch(other -> other.getColumnId() == condition.getColumn().getColumnId())
+          : !tryTranslateCondition(condition, column)) {
         return Optional.empty();
       }
     }

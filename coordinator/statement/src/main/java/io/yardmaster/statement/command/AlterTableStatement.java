@@ -124,6 +124,7 @@ public final class AlterTableStatement {
     if (Iterables.any(
         definition.getColumnsList(), column -> StoredColumns.isWidened(column.getColumn()))) {
       context.getImage().requireFeature(Feature.WIDENED_COLUMNS, "Widening a column");
+      new RewriteStatements(context).checkWidening(table, definition);
     }
     addCommand(
         Command.newBuilder()

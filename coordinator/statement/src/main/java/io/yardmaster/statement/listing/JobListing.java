@@ -1,5 +1,8 @@
 package io.yardmaster.statement.listing;
 
+import io.yardmaster.statement.rewrite.RewriteJob;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.jobs.JobCodec;
 import io.yardmaster.jobs.proto.JobProgress;
 import io.yardmaster.metadata.Feature;
@@ -38,7 +41,31 @@ final class JobListing {
         .addText("Progress", row -> row.progress().getDetail())
         .addTime("CreateTime", zone, row -> row.job().getCreateTimeMillis())
         .addTime("UpdateTime", zone, row -> row.job().getUpdateTimeMillis())
-        .addText("Message", row -> row.job().getMessage())
+        .addText("Message", row -> getVisibleMessage(context, row.job()))
         .build(() -> image.jobs().values().stream().map(Row::new));
+  }
+
+  /** The failure of a rewrite can quote a row of its table. */
+  static String getVisibleMessage(StatementContext context, Job job) {
+    if (!job.getKind().equals(RewriteJob.NAME) || job.getState() != Job.State.FAILED) {
+      return job.getMessage();
+    }
+    MetadataImage image = context.getImage();
+    Identity identity = context.getIdentity();
+    boolean canSelect =
+        image
+            .catalog()
+            .findTable(job.getTableId())
+            .map(
+                table ->
+                    identity.hasPrivilege(
+                        image,
+                        Privilege.SELECT_PRIV,
+                        image.catalog().getDatabaseOf(table).name(),
+                        table.name()))
+            .orElseGet(() -> identity.hasGlobalPrivilege(image, Privilege.SELECT_PRIV));
+    return canSelect
+        ? job.getMessage()
+        : "The job failed. The cause can quote a row, so only users with SELECT_PRIV on the table see it";
   }
 }

@@ -3,6 +3,7 @@ package io.yardmaster.statement.listing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.yardmaster.statement.support.ReplicaFetcher;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -70,42 +71,21 @@ record ReplicaReport(
       List<Partition> partitions, Set<Long> failedNodeIds, StatementContext context) {
     MetadataImage image = context.getImage();
     List<PlacedReplica> placements = PlacedReplica.listReplicas(partitions);
-    Map<Long, CompletableFuture<Reply>> calls = new HashMap<>();
+    ReplicaFetcher fetcher =
+        new ReplicaFetcher(context.getCluster(), image, TIMEOUT, /* includesRowsets= */ false);
+    Map<Long, CompletableFuture<Optional<List<ReplicaInfo>>>> calls = new HashMap<>();
     Maps.filterKeys(
             PlacedReplica.groupByNode(placements), nodeId -> !failedNodeIds.contains(nodeId))
-        .forEach(
-            (nodeId, replicas) -> {
-              Request request =
-                  image
-                      .newRequest(nodeId)
-                      .setGetReplicas(
-                          GetReplicasRequest.newBuilder()
-                              .addAllTabletIds(Lists.transform(replicas, PlacedReplica::tabletId)))
-                      .build();
-              calls.put(
-                  nodeId,
-                  context
-                      .getCluster()
-                      .storageClient()
-                      .call(
-                          image.getNode(nodeId).getAddress(), TrafficClass.QUERY, request, TIMEOUT)
-                      .exceptionally(_ -> Reply.getDefaultInstance()));
-            });
+        .forEach((nodeId, replicas) -> calls.put(nodeId, fetcher.fetchReplicas(nodeId, replicas)));
 
     Map<Long, ReplicaInfo> infoByReplicaId = new HashMap<>();
     calls.forEach(
-        (nodeId, call) -> {
-          Reply reply = context.awaitResult(call);
-          if (reply.hasGetReplicas()) {
-
-            reply
-                .getGetReplicas()
-                .getReplicasList()
-                .forEach(info -> infoByReplicaId.put(info.getReplicaId(), info));
-          } else {
-            failedNodeIds.add(nodeId);
-          }
-        });
+        (nodeId, call) ->
+            context
+                .awaitResult(call)
+                .ifPresentOrElse(
+                    infos -> infos.forEach(info -> infoByReplicaId.put(info.getReplicaId(), info)),
+                    () -> failedNodeIds.add(nodeId)));
     ListMultimap<Long, UnfinishedWrite> writes = UnfinishedWrite.indexByPartition(image);
     return placements.stream()
         .map(

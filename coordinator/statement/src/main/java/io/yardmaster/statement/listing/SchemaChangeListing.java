@@ -47,7 +47,7 @@ final class SchemaChangeListing {
             zone,
             row -> Jobs.isFinished(row.job()) ? row.job().getUpdateTimeMillis() : 0L)
         .addText("State", row -> formatState(row.job().getState()))
-        .addText("Msg", row -> row.job().getMessage())
+        .addText("Msg", row -> JobListing.getVisibleMessage(context, row.job()))
         .addText(
             "Progress",
             row ->

@@ -34,7 +34,7 @@ final class LogApplier {
     private final transient List<Long> sourceIds;
 
     MissingVersionException(List<Long> sourceIds) {
-      super("The logs lack a version of partitionIds=" + sourceIds);
+      super("The logs or the targets lack a version of partitionIds=" + sourceIds);
       this.sourceIds = sourceIds;
     }
 

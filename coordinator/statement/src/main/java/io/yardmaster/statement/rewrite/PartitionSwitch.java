@@ -35,6 +35,7 @@ final class PartitionSwitch {
 
   private static final int MAX_ROUND_COUNT = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPAIR_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Loads pass for at least this long between two holds. */
   private static final Duration HOLD_INTERVAL = Duration.ofSeconds(3);
@@ -68,6 +69,11 @@ final class PartitionSwitch {
       if (obstacle.isPresent()) {
         progress.updateJob("Waiting for " + obstacle.get());
         return POLL_INTERVAL;
+      }
+      Optional<String> shortage = round == 1 ? findReplicaShortage(image) : Optional.empty();
+      if (shortage.isPresent()) {
+        progress.updateJob("Waiting for " + shortage.get());
+        return REPAIR_POLL_INTERVAL;
       }
       checkPrecommits(image);
       if (isApplied(image) && trySwitch(image)) {
@@ -166,6 +172,17 @@ final class PartitionSwitch {
             precommit ->
                 "the commit or abort of the staged load with label="
                     + precommit.getStatus().getFirstLabel());
+  }
+
+  /** The sources are deleted at the switch, so their targets must be as durable as a new load. */
+  private Optional<String> findReplicaShortage(MetadataImage image)
+      throws LogApplier.MissingVersionException {
+    TargetAudit audit =
+        TargetAudit.auditTargets(services, progress.listTargets(listSources(image), image), image);
+    if (!audit.getLostSourceIds().isEmpty()) {
+      throw new LogApplier.MissingVersionException(audit.getLostSourceIds());
+    }
+    return audit.findShortage();
   }
 
   /** A second phase cannot be refused, so its rows must fit the new columns. */

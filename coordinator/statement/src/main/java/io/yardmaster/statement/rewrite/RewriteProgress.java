@@ -86,6 +86,15 @@ final class RewriteProgress {
     return image.getPartition(getRewrite(image).getTargetIdsOrDefault(sourceId, 0));
   }
 
+  List<Partition> listTargets(List<Partition> sources, MetadataImage image) {
+    return sources.stream().map(source -> getTarget(source.id(), image)).toList();
+  }
+
+  /** Returns the state from before this step, whose records fail if this one has had any. */
+  RewriteProgress copyInitialState() {
+    return new RewriteProgress(services, job);
+  }
+
   RewriteState.Target getState(long sourceId) {
     return state.getTargetsOrDefault(sourceId, RewriteState.Target.getDefaultInstance());
   }

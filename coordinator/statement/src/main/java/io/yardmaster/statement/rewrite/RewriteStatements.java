@@ -3,6 +3,11 @@ package io.yardmaster.statement.rewrite;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
+import java.util.HashMap;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.metadata.JournaledPrecommits;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -102,6 +107,39 @@ public record RewriteStatements(StatementContext context) {
                     .setJobId(jobId)
                     .setState(Job.State.CANCELLED)
                     .setMessage("Cancelled by " + context.getIdentity().user())));
+  }
+
+  /**
+   * Refuses to widen a column whose type from before a rewrite is still in a pre-commit. Its values
+   * were checked only against the rewrite's type, and its commit must not fail.
+   */
+  public void checkWidening(Table table, TableDefinition definition) {
+    Map<Integer, String> namesByFormerId = new HashMap<>();
+    for (ColumnDefinition column : table.definition().getColumnsList()) {
+      int columnId = column.getColumn().getColumnId();
+      if (definition.getColumnsList().stream()
+          .anyMatch(
+              later -> StoredColumns.hasEarlierGeneration(later.getColumn(), id -> id == columnId))) {
+        column.getFormerIdsList().forEach(id -> namesByFormerId.put(id, column.getName()));
+      }
+    }
+    for (UnfinishedTransaction precommit : context.getImage().unfinishedTransactions().values()) {
+      if (namesByFormerId.isEmpty()
+          || precommit.getStatus().getTableId() != table.id()
+          || !JournaledPrecommits.isJournaled(precommit)) {
+        continue;
+      }
+      for (Column column : JournaledRowsCodec.parseRows(precommit).getColumnsList()) {
+        String name = namesByFormerId.get(column.getColumnId());
+        if (name != null) {
+          throw createError(
+              ErrorCode.INVALID_TRANSACTION_STATE,
+              "Cannot widen column '%s': the load with label=%s was pre-committed before the column was rewritten. Retry after its commit or abort",
+              name,
+              precommit.getStatus().getFirstLabel());
+        }
+      }
+    }
   }
 
   private static Rewrite defineRewrite(Table table, RewriteRequest request) {

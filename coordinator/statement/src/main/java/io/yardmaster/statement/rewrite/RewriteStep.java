@@ -4,6 +4,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -75,6 +76,17 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
           image);
     } catch (LogApplier.MissingVersionException e) {
       restartCopies(e.getSourceIds());
+    } catch (YardmasterException e) {
+      // A target that has lost a tablet takes no further write.
+      List<Long> lostSourceIds =
+          e.getCode() == ErrorCode.REPLICA_UNAVAILABLE
+              ? TargetAudit.auditTargets(services, progress.listTargets(started, image), image)
+                  .getLostSourceIds()
+              : List.of();
+      if (lostSourceIds.isEmpty()) {
+        throw e;
+      }
+      new RewriteStep(services, progress.copyInitialState()).restartCopies(lostSourceIds);
     }
     return Duration.ZERO;
   }
@@ -162,6 +174,17 @@ record RewriteStep(RewriteServices services, RewriteProgress progress) {
               .setSourceVersion(source.visibleVersion())
               .setCopiedBucketCount(endBucket));
       progress.commitRows(writer);
+    } catch (YardmasterException e) {
+      if (e.getCode() == ErrorCode.INVALID_DATA
+          && image.catalog().recycleBin().containsKey(source.id())) {
+        throw createError(
+            e.getCode(),
+            "%s. The row is in partition '%s' in the recycle bin, which DROP CATALOG RECYCLE BIN WHERE 'PartitionId' = %d removes",
+            e.getMessage(),
+            source.definition().getName(),
+            source.id());
+      }
+      throw e;
     }
     // A step adds a rowset to every tablet of its target, and loads would wait for their merging.
     return services

@@ -1,5 +1,7 @@
 package io.yardmaster.statement.write;
 
+import java.util.Optional;
+import io.yardmaster.statement.support.ReplicaFetcher;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -77,34 +79,20 @@ record FoldedPredicates(StatementContext context) {
 
   /** Returns the end of each replica's first rowset, if its node answers. */
   private Map<Long, Long> fetchFoldedVersions(List<Partition> partitions) {
-    List<CompletableFuture<List<ReplicaInfo>>> replies = new ArrayList<>();
+    ReplicaFetcher fetcher =
+        new ReplicaFetcher(
+            context.getCluster(), context.getImage(), CALL_TIMEOUT, /* includesRowsets= */ true);
+    List<CompletableFuture<Optional<List<ReplicaInfo>>>> replies = new ArrayList<>();
     PlacedReplica.groupByNode(PlacedReplica.listReplicas(partitions))
-        .forEach((nodeId, replicas) -> replies.add(fetchReplicas(nodeId, replicas)));
+        .forEach((nodeId, replicas) -> replies.add(fetcher.fetchReplicas(nodeId, replicas)));
     Map<Long, Long> versionsByReplicaId = new HashMap<>();
-    for (CompletableFuture<List<ReplicaInfo>> reply : replies) {
-      for (ReplicaInfo replica : context.awaitResult(reply)) {
+    for (CompletableFuture<Optional<List<ReplicaInfo>>> reply : replies) {
+      for (ReplicaInfo replica : context.awaitResult(reply).orElse(List.of())) {
         if (replica.getRowsetsCount() > 0) {
           versionsByReplicaId.put(replica.getReplicaId(), replica.getRowsets(0).getEndVersion());
         }
       }
     }
     return versionsByReplicaId;
-  }
-
-  private CompletableFuture<List<ReplicaInfo>> fetchReplicas(
-      long nodeId, List<PlacedReplica> replicas) {
-    MetadataImage image = context.getImage();
-    GetReplicasRequest.Builder request = GetReplicasRequest.newBuilder().setIncludeRowsets(true);
-    replicas.forEach(replica -> request.addTabletIds(replica.tabletId()));
-    return context
-        .getCluster()
-        .storageClient()
-        .call(
-            image.getNode(nodeId).getAddress(),
-            TrafficClass.QUERY,
-            image.newRequest(nodeId).setGetReplicas(request).build(),
-            CALL_TIMEOUT)
-        .thenApply(reply -> reply.getGetReplicas().getReplicasList())
-        .exceptionally(_ -> List.of());
   }
 }

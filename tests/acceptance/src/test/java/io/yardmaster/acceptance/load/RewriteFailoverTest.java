@@ -3,16 +3,20 @@ package io.yardmaster.acceptance.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
+import io.yardmaster.testing.fault.FaultInjector;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RewriteFailoverTest {
   @Test
@@ -47,6 +51,42 @@ class RewriteFailoverTest {
       assertThat(table.waitForEnd()).contains("FINISHED", (rowCount + 1) + " rows copied");
       assertThat(database.executeSql("SELECT code, count(*) FROM $db.t GROUP BY code"))
           .containsExactly("[1, " + rowCount + "]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionIsCopiedAgainIfItsCopyIsLost(boolean isLoaded) {
+    try (TestCluster testCluster =
+        TestCluster.builder().setCoordinatorCount(1).setNodeCount(2).start()) {
+      LocalCluster cluster = testCluster.getCluster();
+      CoordinatorClient client = testCluster.getClient(0);
+      LoadDatabase database = new LoadDatabase(client, client);
+      RewrittenTable table = new RewrittenTable(database);
+      database.executeSql(
+          "CREATE TABLE $db.t (id INT, day INT NOT NULL) DUPLICATE KEY (id) PARTITION BY LIST (day) (PARTITION p0 VALUES IN (0)) DISTRIBUTED BY HASH (id) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+      String lines =
+          IntStream.range(0, 100).mapToObj(id -> id + ",0\n").collect(Collectors.joining());
+      database.loadRows("t", lines);
+      String sourceNodeId =
+          client.executeSql("SHOW TABLETS FROM " + database.getName() + ".t").getFirst().get("BackendId");
+      // Nodes get their ids in the order of the cluster's members.
+      boolean isSourceFirst =
+          client.executeSql("SHOW BACKENDS").getFirst().get("BackendId").equals(sourceNodeId);
+      Member otherNode = cluster.getNodes().get(isSourceFirst ? 1 : 0);
+      table.startWithoutSwitch("DISTRIBUTED BY HASH (id) BUCKETS 16");
+
+      new FaultInjector(cluster).wipeDisk(otherNode);
+      cluster.startMember(otherNode);
+      if (isLoaded) {
+        database.loadRows("t", lines);
+      }
+      table.allowSwitch();
+
+      String job = table.waitForEnd();
+      assertThat(database.executeSql("SELECT sum(id) FROM $db.t"))
+          .containsExactly(isLoaded ? "[9900]" : "[4950]");
+      assertThat(job).contains("FINISHED", isLoaded ? "300 rows copied" : "200 rows copied");
     }
   }
 

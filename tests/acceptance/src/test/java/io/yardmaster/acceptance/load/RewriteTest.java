@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -55,6 +56,36 @@ class RewriteTest {
       database.commitLabel("unfit");
     }
     assertThat(selectCodes()).containsExactly("[]");
+  }
+
+  @Test
+  void failureNamesAPartitionInTheRecycleBin() {
+    createTable("UNIQUE", "");
+    database.loadRows("t", "2,1,twelve,1");
+    database.executeSql("TRUNCATE TABLE $db.t");
+
+    database.executeSql("ALTER TABLE $db.t MODIFY COLUMN code INT");
+
+    assertThat(table.waitForEnd()).contains("'twelve'", "partition 'p1'", "recycle bin");
+  }
+
+  @Test
+  void failureShowsNoRowWithoutSelectPrivilege() {
+    createTable("UNIQUE", "");
+    database.loadRows("t", "2,1,secret,1");
+    database.executeSql("ALTER TABLE $db.t MODIFY COLUMN code INT");
+    assertThat(table.waitForEnd()).contains("secret");
+    database.executeSql("CREATE USER $db");
+    database.executeSql("GRANT LOAD_PRIV, ALTER_PRIV ON $db.t TO $db");
+    database.executeSql("GRANT NODE_PRIV ON *.* TO $db");
+    CoordinatorClient root = TestCluster.getShared().getClient(1);
+    CoordinatorClient user =
+        new CoordinatorClient(root.mysqlAddress(), root.httpAddress(), database.getName(), "");
+
+    for (String sql : List.of("SHOW ALTER TABLE COLUMN FROM " + database.getName(), "SHOW JOBS")) {
+      assertThat(user.executeSql(sql).toString()).contains("SELECT_PRIV").doesNotContain("secret");
+    }
+    database.executeSql("DROP USER $db");
   }
 
   @Test
