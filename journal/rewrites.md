@@ -99,4 +99,4 @@ Four defects were put in together, and each failed the test aimed at it: logged 
 - The successor starts without cache entries and indexes, although a change of buckets alters no answer.
 - Each change of the column list costs the target a version, as it does the source. A partition that alternates lists at the nodes' highest version rate may never be caught up with.
 - A logged `DELETE` whose condition has no exact form in the new type, or would take over 16 MiB on the nodes, restarts its partition.
-- The simulator runs no rewrite, and none has run beside the loss of a disk or beside the real Flink connector.
+- The simulator runs no rewrite, and none has run beside the real Flink connector. [An independent test](rewrites-test.md) added the loss of disks and routine loads.

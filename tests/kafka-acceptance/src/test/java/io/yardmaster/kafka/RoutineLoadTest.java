@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +98,37 @@ class RoutineLoadTest {
             "Statistic",
             text ->
                 assertThat(text).contains("\"loadedRows\":5,\"errorRows\":2,\"unselectedRows\":1"));
+  }
+
+  @Test
+  void loadsEachRecordOnceAcrossRewrites() {
+    createTopicAndTable("rewritten", 2);
+    createJob("rewritten", JSON);
+    AtomicInteger rowCount = new AtomicInteger();
+
+    for (String change :
+        List.of(
+            "DISTRIBUTED BY HASH(id) BUCKETS 5",
+            "MODIFY COLUMN id INT",
+            "ADD COLUMN hub INT KEY DEFAULT '1' FIRST",
+            "DISTRIBUTED BY HASH(hub, id) BUCKETS 3")) {
+      client.executeSql("ALTER TABLE feeds.rewritten " + change);
+      Polling.requireWithin(
+          TIMEOUT,
+          change,
+          () -> {
+            for (int index = 0; index < 20; index++) {
+              kafka.produce("rewritten", index % 2, formatRow(rowCount.getAndIncrement()));
+            }
+            return client
+                .executeSql("SHOW ALTER TABLE COLUMN FROM feeds WHERE State != 'FINISHED'")
+                .isEmpty();
+          });
+    }
+
+    awaitRows(
+        "rewritten",
+        IntStream.range(0, rowCount.get()).mapToObj("1 %d row"::formatted).toArray(String[]::new));
   }
 
   @Test

@@ -113,6 +113,12 @@ final class RewriteChecks {
             .mapToLong(RewriteChecks::getFreeBytes)
             .sum();
     if (requiredBytes > freeBytes) {
+      if (cluster.getNodesList().stream()
+          .noneMatch(node -> node.getAlive() && node.getDiskTotalBytes() > 0)) {
+        throw createError(
+            ErrorCode.UNAVAILABLE,
+            "No backend has reported its disk space to the present master. Retry in a few seconds");
+      }
       throw createError(
           ErrorCode.LIMIT_EXCEEDED,
           "The rewrite needs %d bytes of disk space, and the live backends can spare %d. Add backends, or free space with DROP CATALOG RECYCLE BIN",
