@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.rewrite;
 
-import io.yardmaster.metadata.Table;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -10,6 +9,7 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Rewrites;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,8 @@ public final class LoadTranslator {
     Table table = image.catalog().tables().get(schema.tableId());
     translator =
         table != null
-                && (schema.isOutdatedIn(image) || !RowTranslator.listMissingColumns(table, schema).isEmpty())
+                && (schema.isOutdatedIn(image)
+                    || !RowTranslator.listMissingColumns(table, schema).isEmpty())
             ? new RowTranslator(
                 table, schema, context.cluster().settings().get(CoordinatorSettings.TIME_ZONE))
             : null;

@@ -1,15 +1,13 @@
 package io.yardmaster.ingest.rewrite;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import java.io.IOException;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.admission.SpillSpace;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.RewriteLogRecord;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.VirtualLoop;
 import io.yardmaster.ingest.proto.RewriteLogRecord;
 import io.yardmaster.ingest.rewrite.RewriteLogFiles.EntryKey;
 import java.io.IOException;
@@ -20,9 +23,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.yardmaster.admission.AdmissionSettings;
-import io.yardmaster.common.Settings;
-import io.yardmaster.ingest.VirtualLoop;
 
 /** The files are unlinked, so the test finds them among the process's descriptors. */
 @EnabledOnOs(OS.LINUX)
@@ -38,7 +38,11 @@ class RewriteLogFilesTest {
 
   @BeforeEach
   void appendRecord() {
-    Admission admission = new Admission(Settings.DEFAULTS.with(AdmissionSettings.SPILL_DIRECTORY, directory.toString()), new SimpleMeterRegistry(), new VirtualLoop());
+    Admission admission =
+        new Admission(
+            Settings.DEFAULTS.with(AdmissionSettings.SPILL_DIRECTORY, directory.toString()),
+            new SimpleMeterRegistry(),
+            new VirtualLoop());
     files = new RewriteLogFiles(admission.getSpillSpace(), 2L * RECORD.getSerializedSize());
     files.appendRecord(KEY, RECORD);
   }

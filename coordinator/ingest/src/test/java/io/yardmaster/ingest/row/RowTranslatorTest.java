@@ -35,7 +35,8 @@ class RowTranslatorTest {
         new RowTranslator(table, WriteSchema.ofAllColumns(table), ZoneOffset.UTC);
 
     assertThat(translator.translatePredicate(createPredicate(KEY))).contains(createPredicate(KEY));
-    assertThat(translator.translatePredicate(createPredicate(KEY.toBuilder().setColumnId(2).build())))
+    assertThat(
+            translator.translatePredicate(createPredicate(KEY.toBuilder().setColumnId(2).build())))
         .isEmpty();
   }
 

@@ -1,14 +1,14 @@
 package io.yardmaster.statement.listing;
 
-import io.yardmaster.statement.rewrite.RewriteJob;
-import io.yardmaster.statement.security.Identity;
-import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.jobs.JobCodec;
 import io.yardmaster.jobs.proto.JobProgress;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.statement.rewrite.RewriteJob;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import java.time.ZoneId;
 

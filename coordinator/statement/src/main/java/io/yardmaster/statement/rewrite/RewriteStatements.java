@@ -3,13 +3,10 @@ package io.yardmaster.statement.rewrite;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
-import java.util.HashMap;
-import io.yardmaster.protocol.Column;
-import io.yardmaster.metadata.JournaledPrecommits;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.ingest.precommit.JournaledRowsCodec;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StoredColumns;
@@ -21,6 +18,8 @@ import io.yardmaster.metadata.proto.Job;
 import io.yardmaster.metadata.proto.JobUpdate;
 import io.yardmaster.metadata.proto.Rewrite;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.grammar.SqlParser.CancelAlterStatementContext;
 import io.yardmaster.statement.definition.RewriteRequest;
@@ -29,6 +28,7 @@ import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -119,7 +119,8 @@ public record RewriteStatements(StatementContext context) {
       int columnId = column.getColumn().getColumnId();
       if (definition.getColumnsList().stream()
           .anyMatch(
-              later -> StoredColumns.hasEarlierGeneration(later.getColumn(), id -> id == columnId))) {
+              later ->
+                  StoredColumns.hasEarlierGeneration(later.getColumn(), id -> id == columnId))) {
         column.getFormerIdsList().forEach(id -> namesByFormerId.put(id, column.getName()));
       }
     }

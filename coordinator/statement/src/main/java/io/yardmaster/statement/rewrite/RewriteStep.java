@@ -4,10 +4,10 @@ import static io.yardmaster.statement.support.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.row.RowTranslator;
 import io.yardmaster.ingest.transaction.TargetWriter;
 import io.yardmaster.ingest.transaction.WriteSchema;

@@ -68,7 +68,8 @@ final class TargetAudit {
   /** Omits corrupt replicas. A node that is dead or fails to answer is not called again. */
   private Map<Long, Long> fetchVersions(List<Partition> targets) {
     ReplicaFetcher fetcher =
-        new ReplicaFetcher(services.getCluster(), image, CALL_TIMEOUT, /* includesRowsets= */ false);
+        new ReplicaFetcher(
+            services.getCluster(), image, CALL_TIMEOUT, /* includesRowsets= */ false);
     Map<Long, CompletableFuture<Optional<List<ReplicaInfo>>>> calls = new HashMap<>();
     PlacedReplica.groupByNode(PlacedReplica.listReplicas(targets))
         .forEach(
@@ -93,7 +94,8 @@ final class TargetAudit {
           infos.orElse(List.of()).stream()
               .filter(info -> !info.getCorrupt())
               .forEach(
-                  info -> versionsByReplicaId.put(info.getReplicaId(), info.getContiguousVersion()));
+                  info ->
+                      versionsByReplicaId.put(info.getReplicaId(), info.getContiguousVersion()));
         });
     return versionsByReplicaId;
   }

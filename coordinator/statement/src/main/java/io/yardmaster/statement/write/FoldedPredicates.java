@@ -1,23 +1,20 @@
 package io.yardmaster.statement.write;
 
-import java.util.Optional;
-import io.yardmaster.statement.support.ReplicaFetcher;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PlacedReplica;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Command.ReleasePredicates.FoldedVersions;
 import io.yardmaster.metadata.proto.RetainedPredicates;
-import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
-import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.ReplicaFetcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 

@@ -69,7 +69,10 @@ class RewriteFailoverTest {
           IntStream.range(0, 100).mapToObj(id -> id + ",0\n").collect(Collectors.joining());
       database.loadRows("t", lines);
       String sourceNodeId =
-          client.executeSql("SHOW TABLETS FROM " + database.getName() + ".t").getFirst().get("BackendId");
+          client
+              .executeSql("SHOW TABLETS FROM " + database.getName() + ".t")
+              .getFirst()
+              .get("BackendId");
       // Nodes get their ids in the order of the cluster's members.
       boolean isSourceFirst =
           client.executeSql("SHOW BACKENDS").getFirst().get("BackendId").equals(sourceNodeId);
