@@ -242,8 +242,13 @@ public final class Load implements AutoCloseable {
     }
     PartitionedRows rows = buffer.takeRows();
     if (twoPhaseRows.needsStaging(lookup, converter.getSchema(), rows)) {
-      twoPhaseRows.takeRows(this::writeOrDeferChunk);
-      rows.split(converter.getSchema(), memory.getMaxChunkBytes()).forEach(this::writeOrDeferChunk);
+      // Parts are smaller than chunks, and only the sums within one chunk are checked exactly.
+      twoPhaseRows.stopLogging();
+      twoPhaseRows.takeRows(logged -> logged.batches().forEach(this::bufferRows));
+      rows.batches().forEach(this::bufferRows);
+      if (stream != null && stream.hasDeferredRows()) {
+        finishChunk();
+      }
       rows = buffer.takeRows();
     }
     if (stream == null

@@ -70,6 +70,10 @@ final class TwoPhaseRows implements AutoCloseable {
                     .sumBounds()));
   }
 
+  void stopLogging() {
+    isEnabled = false;
+  }
+
   /** Passes the logged rows on in order, and forgets them. {@code consumer} may log new ones. */
   void takeRows(Consumer<PartitionedRows> consumer) {
     try (LoggedLoad taken = log) {

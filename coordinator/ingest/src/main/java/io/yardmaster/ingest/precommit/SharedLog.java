@@ -75,7 +75,7 @@ final class SharedLog {
   /** Returns the last of the partitions with the most replicas, whose rows a log must outlast. */
   static Partition choosePlacement(MetadataImage image, Collection<Long> partitionIds) {
     return partitionIds.stream()
-        .map(id -> PartitionGuard.getLivePartition(image, id))
+        .map(id -> PartitionGuard.getPartitionOrSuccessor(image, id))
         .reduce((first, second) -> getFactor(first) > getFactor(second) ? first : second)
         .orElseThrow();
   }

@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
 class OpenLoadSchemaChangeTest {
-  private static final int PART_ROW_COUNT = 40_000;
+  /** Three parts stay below the 1 MiB that a load keeps while its sender stalls. */
+  private static final int PART_ROW_COUNT = 5_000;
+
   private static final String OLD_ROW = "{\"k\":1,\"v\":1}\n";
   private static final String NEW_ROW = "{\"k\":2,\"Weight\":7,\"extra\":0}\n";
 
