@@ -24,6 +24,7 @@ import io.yardmaster.master.catalog.RetiredReplicaScanner;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.master.heat.HeatMonitor;
+import io.yardmaster.master.member.CompactionHolds;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
@@ -72,7 +73,7 @@ final class ActiveMaster implements MemberService {
     compaction = new CompactionMonitor(masterContext, nodes);
     heatMonitor = new HeatMonitor(masterContext, compaction);
     ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes, heatMonitor);
-    NodeCommands nodeCommands = new NodeCommands(masterContext);
+    NodeCommands nodeCommands = new NodeCommands(masterContext, new CompactionHolds(masterContext, nodes)::tryHoldTablet);
     repairs = new RepairScheduler(masterContext, nodes, placer, nodeCommands);
     heatBalancer = new HeatBalancer(masterContext, placer, repairs);
     reports = new ReportReconciler(masterContext, repairs, nodeCommands);

@@ -29,6 +29,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -51,11 +52,19 @@ public final class NodeCommands {
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   private final MasterContext masterContext;
+  private final BiPredicate<Partition, Integer> isCompactionHeld;
   private final Long2ObjectMap<ReplicaCommandQueue> queuesByNode = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Long2LongMap> unsentLimitsByNode = new Long2ObjectOpenHashMap<>();
 
+  /** Creates commands that hold no compaction back. */
   public NodeCommands(MasterContext masterContext) {
+    this(masterContext, /* isCompactionHeld= */ (_, _) -> false);
+  }
+
+  /** {@code isCompactionHeld} gets a tablet's partition and bucket. */
+  public NodeCommands(MasterContext masterContext, BiPredicate<Partition, Integer> isCompactionHeld) {
     this.masterContext = masterContext;
+    this.isCompactionHeld = isCompactionHeld;
   }
 
   public static ReplicaDefinition defineReplica(
@@ -171,6 +180,9 @@ public final class NodeCommands {
   public void raiseCompactionLimit(long nodeId, Partition partition, int bucket) {
     if (PrecommitRedoLogs.isRedoLog(partition)) {
       // Merges would rewrite rows that are dropped soon, and hide the versions that extents name.
+      return;
+    }
+    if (isCompactionHeld.test(partition, bucket)) {
       return;
     }
     Long2LongMap limits = unsentLimitsByNode.get(nodeId);

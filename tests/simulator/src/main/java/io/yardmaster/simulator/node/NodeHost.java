@@ -28,6 +28,7 @@ public final class NodeHost extends Host {
   private NodeModel model;
   private NodeModel backup;
   private Duration cloneDelay = Duration.ZERO;
+  private long clonedRowCount;
   private EventLoop.Cancellable reportTimer = () -> {};
 
   /** The node's settings. */
@@ -56,6 +57,11 @@ public final class NodeHost extends Host {
 
   public NodeModel getModel() {
     return model;
+  }
+
+  /** Returns the rows that clones have copied to this node. */
+  public long getClonedRowCount() {
+    return clonedRowCount;
   }
 
   /** Adds {@code delay} to each clone to this node that starts from now on. */
@@ -188,6 +194,7 @@ public final class NodeHost extends Host {
     if (status != Status.OK) {
       return status;
     }
+    clonedRowCount += Rowset.countRows(Rowset.concatenateItems(transfer.rowsets()));
     destination.installClonedRowsets(transfer.rowsets());
     return transfer.status();
   }

@@ -15,6 +15,7 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.node.ReplicaModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +78,38 @@ class ZoneTest extends ScriptedFixture {
     assertThat(getRepairStatus().getAlertsList()).isEmpty();
     assertThat(getRepairStatus().getFinishedCloneCount()).isPositive();
     assertThat(getRepairStatus().getPendingTabletCount()).isZero();
+  }
+
+  @Test
+  void copiesOnlyMissedRowsOfRarelyLoadedTabletAfterFailover() {
+    assignZones();
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+    loadEveryBucket("before");
+    loseZone(0);
+
+    for (int load = 0; load < 3; load++) {
+      assertLoadBecomesVisible();
+      restartCoordinators();
+      scheduler.runFor(SETTLE_TIME);
+    }
+    listZoneNodes(0).forEach(NodeHost::startIfDead);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(nodes.stream().mapToLong(NodeHost::getClonedRowCount).sum()).isEqualTo(3);
+    scheduler.runFor(Duration.ofMinutes(2));
+    assertThat(getMaxRowsetCount()).isOne();
+  }
+
+  @Test
+  void compactsBusyTabletWhileZoneIsLost() {
+    assignZones();
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+    loseZone(0);
+
+    for (int load = 0; load < 20; load++) {
+      assertLoadBecomesVisible();
+      assertThat(getMaxRowsetCount()).isLessThan(10);
+    }
   }
 
   @Test
@@ -231,6 +264,14 @@ class ZoneTest extends ScriptedFixture {
     loseZone(0);
 
     assertThat(listTablets()).isEqualTo(tablets);
+  }
+
+  private int getMaxRowsetCount() {
+    return nodes.stream()
+        .flatMap(node -> node.getModel().getReplicas().stream())
+        .mapToInt(ReplicaModel::getRowsetCount)
+        .max()
+        .orElseThrow();
   }
 
   private long countReplicasInZone(Tablet tablet, int zone) {
