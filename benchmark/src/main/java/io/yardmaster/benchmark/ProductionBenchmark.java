@@ -21,6 +21,7 @@ import io.yardmaster.benchmark.production.traffic.Schedule;
 import io.yardmaster.benchmark.production.traffic.TableCreator;
 import io.yardmaster.benchmark.production.traffic.Workload;
 import io.yardmaster.benchmark.report.CacheCounters;
+import io.yardmaster.benchmark.report.ClonedBytes;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Intervals;
 import io.yardmaster.benchmark.report.LoadVolume;
@@ -201,6 +202,9 @@ final class ProductionBenchmark implements AutoCloseable {
     faultRun
         .flatMap(FaultRun::verifyReplicas)
         .ifPresent(violation -> failures.add(violation.toString()));
+    if (faultRun.isPresent()) {
+      report.putSection("cloned_bytes", ClonedBytes.fetch(deployment.coordinators()));
+    }
     report.putSection("failures", failures);
     report.printJson(outputFile);
     return failures;

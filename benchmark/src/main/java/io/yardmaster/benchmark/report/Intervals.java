@@ -5,13 +5,12 @@ import io.yardmaster.benchmark.driver.TrafficResult;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** The course of a run in steps of 5 s, which shows what a fault costs and for how long. */
 public final class Intervals {
   /**
-   * The requests that were scheduled from {@code second} on, and the stalls that began then.
+   * The requests that were scheduled from {@code second} on, and the stalls that overlap that time.
    *
    * @param failed the loads and queries that never succeeded
    */
@@ -36,13 +35,7 @@ public final class Intervals {
     loads = new LatencyWindows(traffic.loads().getTimings(), startNanos);
     queries = new LatencyWindows(traffic.queries().getTimings(), startNanos);
     panels = new LatencyWindows(traffic.getPanels().getTimings(), startNanos);
-    stallMillisByIndex =
-        Stalls.listStalls(traffic.loads().getTimings(), traffic.endNanos()).stream()
-            .collect(
-                Collectors.toMap(
-                    stall -> (stall.startNanos() - startNanos) / intervalNanos,
-                    Stalls.Stall::millis,
-                    Math::max));
+    stallMillisByIndex = Stalls.findLongestStallsByInterval(traffic.loads().getTimings(), startNanos, traffic.endNanos(), intervalNanos);
   }
 
   public List<Interval> listIntervals() {

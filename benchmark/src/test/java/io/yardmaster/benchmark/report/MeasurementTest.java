@@ -8,6 +8,7 @@ import io.yardmaster.benchmark.report.NodeMonitor.Sample;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -44,6 +45,14 @@ class MeasurementTest {
         List.of(createTiming(0, 10), createTiming(5000, 5900), createTiming(5100, 5700));
 
     assertThat(Stalls.findLongestStallMillis(timings, 9000 * NANOS_PER_MILLI)).isEqualTo(700);
+  }
+
+  @Test
+  void countsStallInEachIntervalThatItOverlaps() {
+    List<Timing> timings = List.of(createTiming(4900, 12_000), createTiming(16_000, 16_010));
+
+    assertThat(Stalls.findLongestStallsByInterval(timings, /* startNanos= */ 0, /* endNanos= */ 20_000 * NANOS_PER_MILLI, /* intervalNanos= */ 5000 * NANOS_PER_MILLI))
+        .isEqualTo(Map.of(0L, 7100.0, 1L, 7100.0, 2L, 7100.0, 3L, 10.0));
   }
 
   @Test

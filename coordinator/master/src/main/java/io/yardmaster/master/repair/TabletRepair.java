@@ -424,6 +424,7 @@ final class TabletRepair {
           if (reply.getStatus() == Status.TIMEOUT) {
             context.cloneTimeouts().recordTimeout(attempt);
           } else if (reply.getStatus() == Status.OK) {
+            context.moveLog().recordFinishedClone(reply.getCloneReplica());
             context
                 .cloneTimeouts()
                 .recordSuccess(attempt, Duration.ofNanos(masterContext.nanoTime() - startNanos));
