@@ -69,16 +69,18 @@ public final class PlacementScanner {
     ReplicaIndex index = masterContext.getReplicaIndex();
     MetadataImage image = index.getImage();
     long startNanos = masterContext.nanoTime();
+    LongSet retainedNodeIds = selectNodeIds(image, nodes::isRetained);
     NodeStates nodeStates =
         new NodeStates(
             selectNodeIds(image, nodes::isAlive),
             selectNodeIds(image, nodes::isDraining),
-            selectNodeIds(image, nodes::isRetained));
+            retainedNodeIds);
     Optional<Rebalancer.ClusterView> rebalancerView =
         Optional.of(
                 new Rebalancer.ClusterView(
                     index,
                     placer.listCandidates(true),
+                    retainedNodeIds,
                     placer.listMoveDestinations(),
                     placer.listSaturatedNodeIds(),
                     placer.listExhaustedNodeIds(),

@@ -57,7 +57,8 @@ final class Rebalancer {
    * What the master knew when the round began.
    *
    * @param liveNodes the nodes that are alive and not draining
-   * @param destinations those of them that have room on their disks
+   * @param retainedNodeIds the dead nodes that keep their replicas, because their zone is lost
+   * @param destinations the live nodes that have room on their disks
    * @param saturatedNodeIds the destinations that take a replica only to relieve a full disk
    * @param exhaustedNodeIds the live nodes that probably cannot take a replica even then
    * @param usageLimitPercents by id of each live node, the lowest disk usage limit that it meets
@@ -65,6 +66,7 @@ final class Rebalancer {
   record ClusterView(
       ReplicaIndex index,
       List<StorageNode> liveNodes,
+      LongSet retainedNodeIds,
       List<StorageNode> destinations,
       LongSet saturatedNodeIds,
       LongSet exhaustedNodeIds,
@@ -126,10 +128,12 @@ final class Rebalancer {
     while (partitions.hasNext() && moves.size() < MAX_MOVES_PER_ROUND) {
       for (TabletGroup group :
           TabletGroup.listGroups(cluster.image(), partitions.next(), cluster.groupSize())) {
-        if (!group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))) {
-          continue;
-        }
-        if (!tryMove(group)) {
+        if (group.holders().stream().allMatch(this::isLive)) {
+          if (!tryMove(group)) {
+            groupsWithoutDestination.add(group);
+          }
+        } else if (group.holders().stream().allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()))) {
+          // Balance can wait until a lost zone returns, but a full disk would stop the loads.
           groupsWithoutDestination.add(group);
         }
       }
@@ -256,6 +260,10 @@ final class Rebalancer {
         * (heat.upcomingPartitionIds().contains(partition.id())
             ? heat.forecastReplicaLoad(partition)
             : heat.getReplicaLoad(partition, node.getId()));
+  }
+
+  private boolean isLive(StorageNode node) {
+    return liveNodeIds.contains(node.getId());
   }
 
   private boolean isExhausted(StorageNode node) {

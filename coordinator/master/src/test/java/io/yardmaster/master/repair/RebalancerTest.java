@@ -227,6 +227,7 @@ class RebalancerTest {
         new Rebalancer.ClusterView(
             ReplicaIndex.EMPTY.withImage(image),
             nodes,
+            /* retainedNodeIds= */ LongSet.of(),
             nodes.subList(0, destinationCount),
             LongSet.of(),
             LongSet.of(),

@@ -169,6 +169,21 @@ class ZoneTest extends ScriptedFixture {
   }
 
   @Test
+  void relievesFullDiskOfAnotherZoneWhileZoneIsLost() {
+    createTableInZones();
+    loseZone(0);
+    NodeHost fullNode = listZoneNodes(1).getFirst();
+
+    fullNode.getModel().setDiskUsagePercent(95);
+    for (int load = 0; load < 40; load++) {
+      assertLoadBecomesVisible();
+    }
+
+    assertNoReplicaOn(List.of(fullNode));
+    assertEachTabletUsesAllZones();
+  }
+
+  @Test
   void createsTableWhileZoneIsLostAndSpreadsItAfterwards() {
     assignZones();
     loseZone(0);
