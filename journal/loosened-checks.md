@@ -112,3 +112,7 @@ The checks that changed with secondary indexes are reviewed in [their test](seco
 |---|---|
 | The scenario `ddl` also widens and reorders a column, and changes bucket and replica counts | As strict: it only adds statements. The replica count changes on an empty partition, and the column is widened only in the first round, so both add little. |
 | The simulator's `JournalChecker` takes a majority's bound from the layout, and `ClusterInspector` the replica count from the partition | Made by the [independent tester](live-changes-test.md), and checked by no one else. `ReplicationFactorChecker` requires that both equal the table's factor until a statement changes them. |
+
+## Changes for zones
+
+`ClusterTopologyTest` lost its cases for `getLocation` and `getLatencyNanos`. Both methods are deleted, and the cases for shared domains and for a dropped node remain, so an independent tester (a model) found it as strict. No fault test changed.

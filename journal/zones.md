@@ -20,7 +20,7 @@ a third of the warehouse onto the two zones that already carry all traffic. The 
 A tablet without a majority outside the lost zone [gets one back](bugs/lost-zone-blocks-loads.md) after the grace period.
 
 **"Only the versions written meanwhile" holds only within `stale_rowset_retention`.** After that, if the source has merged the first missing version with an earlier one, the node copies the whole replica (C2).
-No order keeps a boundary between rowsets, short of stopping the partition's compaction. Tablets without a write are never copied.
+Only stopping the compaction keeps a boundary between rowsets, which the master [now does for six versions](zones-test.md#what-a-returning-zone-copies). Tablets without a write are never copied.
 
 ## Repair with many nodes and large replicas
 
@@ -52,7 +52,7 @@ The others ran at 10 MB/s, while builds kept the machine 70 to 85% busy.
 | Another coordinator is killed, with 10,000 connections | 773 | 490 | 315 | |
 | The senders return after 20 s | | 322 | | The backlog drained in 2.8 s |
 | The master is paused for 5 s | 7,778 | 5,329 | 1,380 | **Misses its goal** of 1,200. The load p99 was 1,667 before it. The master's own clients wait for it. |
-| All coordinators restart | 31,097 | 19,411 | 13,761 | **Misses its goal:** 30 s later the p99s were 1,532 and 510 |
+| All coordinators restart | 31,097 | 19,411 | 13,761 | **Misses its goal:** 30 s later the p99s were 1,532 and 510. [On cores of its own it is met.](zones-test.md#all-coordinators-restart) |
 
 A first attempt ran two clusters with a peak on those 12 cores. The load p99 was 1.2 s before any fault and up to 2.7 s in the peak, so it measured the machine. **No fault has been measured at G20's traffic.**
 

@@ -1,6 +1,6 @@
 # A lost zone stopped the repair that loads needed
 
-Found by an independent tester (a model). Both cases were worse than the same cluster without zones. No data was lost.
+Found by an independent tester (a model). Each case was worse than the same cluster without zones. No data was lost.
 
 ## Tablets without a majority outside the zone
 
@@ -19,7 +19,13 @@ Every dead node counted. A zone of three was lost for good once its second node 
 Nodes that have never answered no longer count. Dead nodes without replicas count only if the whole zone is dead, which keeps a zone with few tablets from being copied.
 The gauge applied the rule a second time, without the replica counts; it now reads the master's result.
 
+## A full disk in another zone
+
+Rebalancing skipped every tablet with a dead replica. That used to end with the grace period, but with a lost zone it is every tablet, indefinitely. A disk above the watermark was not relieved, and once it was full its tablets would have had no majority.
+`Rebalancer` now moves such tablets off a full disk, and for no other reason.
+
 ## Tests
 
-`ZoneTest`: `restoresMajorityOfTabletsWithTwoReplicasInLostZone`, `acceptsLoadsAgainAfterLossOfOneOfTwoZones`, `replacesNodesOfOneZoneThatDieOneAfterTheOther` and `usesZoneWhoseNewNodesHaveNotStarted`.
-[zones-test.md](../zones-test.md) has the runs on real processes.
+`ZoneTest`: `restoresMajorityOfTabletsWithTwoReplicasInLostZone`, `acceptsLoadsAgainAfterLossOfOneOfTwoZones`, `replacesNodesOfOneZoneThatDieOneAfterTheOther`, `usesZoneWhoseNewNodesHaveNotStarted` and `relievesFullDiskOfAnotherZoneWhileZoneIsLost`.
+On real processes, tables were created while one zone was down, and the next zone stopped as the first returned. Two of four tables still refused loads 17 s after the grace period, with no repair pending; without the first outage, or with the fix, none did.
+When two of a zone's three nodes died 18 s apart, with a grace period of 5 s, 19 replicas stayed on the second; with the fix, none.

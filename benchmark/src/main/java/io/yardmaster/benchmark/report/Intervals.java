@@ -35,7 +35,9 @@ public final class Intervals {
     loads = new LatencyWindows(traffic.loads().getTimings(), startNanos);
     queries = new LatencyWindows(traffic.queries().getTimings(), startNanos);
     panels = new LatencyWindows(traffic.getPanels().getTimings(), startNanos);
-    stallMillisByIndex = Stalls.findLongestStallsByInterval(traffic.loads().getTimings(), startNanos, traffic.endNanos(), intervalNanos);
+    stallMillisByIndex =
+        Stalls.findLongestStallsByInterval(
+            traffic.loads().getTimings(), startNanos, traffic.endNanos(), intervalNanos);
   }
 
   public List<Interval> listIntervals() {

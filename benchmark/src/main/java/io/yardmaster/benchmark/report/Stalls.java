@@ -23,11 +23,17 @@ final class Stalls {
     return listStalls(loads, endNanos).stream().mapToDouble(Stall::millis).reduce(0, Math::max);
   }
 
-  /** Returns, by index of each interval from {@code startNanos}, its longest stall in ms. A stall counts whole in each interval that it overlaps. */
-  static Map<Long, Double> findLongestStallsByInterval(List<Timing> loads, long startNanos, long endNanos, long intervalNanos) {
+  /**
+   * Returns, by index of each interval from {@code startNanos}, its longest stall in ms. A stall
+   * counts whole in each interval that it overlaps.
+   */
+  static Map<Long, Double> findLongestStallsByInterval(
+      List<Timing> loads, long startNanos, long endNanos, long intervalNanos) {
     Map<Long, Double> millisByIndex = new HashMap<>();
     for (Stall stall : listStalls(loads, endNanos)) {
-      LongStream.rangeClosed(Math.floorDiv(stall.startNanos() - startNanos, intervalNanos), Math.floorDiv(stall.endNanos() - 1 - startNanos, intervalNanos))
+      LongStream.rangeClosed(
+              Math.floorDiv(stall.startNanos() - startNanos, intervalNanos),
+              Math.floorDiv(stall.endNanos() - 1 - startNanos, intervalNanos))
           .forEach(index -> millisByIndex.merge(index, stall.millis(), Math::max));
     }
     return millisByIndex;

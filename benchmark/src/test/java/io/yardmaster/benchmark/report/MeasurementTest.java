@@ -51,7 +51,12 @@ class MeasurementTest {
   void countsStallInEachIntervalThatItOverlaps() {
     List<Timing> timings = List.of(createTiming(4900, 12_000), createTiming(16_000, 16_010));
 
-    assertThat(Stalls.findLongestStallsByInterval(timings, /* startNanos= */ 0, /* endNanos= */ 20_000 * NANOS_PER_MILLI, /* intervalNanos= */ 5000 * NANOS_PER_MILLI))
+    assertThat(
+            Stalls.findLongestStallsByInterval(
+                timings,
+                /* startNanos= */ 0,
+                /* endNanos= */ 20_000 * NANOS_PER_MILLI,
+                /* intervalNanos= */ 5000 * NANOS_PER_MILLI))
         .isEqualTo(Map.of(0L, 7100.0, 1L, 7100.0, 2L, 7100.0, 3L, 10.0));
   }
 

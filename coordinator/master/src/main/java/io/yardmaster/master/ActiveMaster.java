@@ -73,7 +73,8 @@ final class ActiveMaster implements MemberService {
     compaction = new CompactionMonitor(masterContext, nodes);
     heatMonitor = new HeatMonitor(masterContext, compaction);
     ReplicaPlacer placer = new ReplicaPlacer(masterContext, nodes, heatMonitor);
-    NodeCommands nodeCommands = new NodeCommands(masterContext, new CompactionHolds(masterContext, nodes)::tryHoldTablet);
+    NodeCommands nodeCommands =
+        new NodeCommands(masterContext, new CompactionHolds(masterContext, nodes)::tryHoldTablet);
     repairs = new RepairScheduler(masterContext, nodes, placer, nodeCommands);
     heatBalancer = new HeatBalancer(masterContext, placer, repairs);
     reports = new ReportReconciler(masterContext, repairs, nodeCommands);

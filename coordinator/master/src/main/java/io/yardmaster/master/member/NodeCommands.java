@@ -62,7 +62,8 @@ public final class NodeCommands {
   }
 
   /** {@code isCompactionHeld} gets a tablet's partition and bucket. */
-  public NodeCommands(MasterContext masterContext, BiPredicate<Partition, Integer> isCompactionHeld) {
+  public NodeCommands(
+      MasterContext masterContext, BiPredicate<Partition, Integer> isCompactionHeld) {
     this.masterContext = masterContext;
     this.isCompactionHeld = isCompactionHeld;
   }

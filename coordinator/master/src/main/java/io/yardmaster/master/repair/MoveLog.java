@@ -15,7 +15,10 @@ import java.util.SequencedMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells operators why replicas have moved, and what clones have copied: in the log, the metrics and a listing. */
+/**
+ * Tells operators why replicas have moved, and what clones have copied: in the log, the metrics and
+ * a listing.
+ */
 final class MoveLog {
   private static final Logger logger = LoggerFactory.getLogger(MoveLog.class);
   private static final int MAX_LISTED_PARTITION_COUNT = 200;
@@ -66,7 +69,8 @@ final class MoveLog {
   }
 
   void recordFinishedClone(CloneReplicaReply reply) {
-    (reply.getIncremental() ? gapByteCount : wholeReplicaByteCount).increment((double) reply.getCopiedBytes());
+    (reply.getIncremental() ? gapByteCount : wholeReplicaByteCount)
+        .increment((double) reply.getCopiedBytes());
   }
 
   /** Returns the last move of each of the partitions that have moved most recently. */

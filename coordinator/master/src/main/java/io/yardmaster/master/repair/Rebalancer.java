@@ -132,7 +132,8 @@ final class Rebalancer {
           if (!tryMove(group)) {
             groupsWithoutDestination.add(group);
           }
-        } else if (group.holders().stream().allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()))) {
+        } else if (group.holders().stream()
+            .allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()))) {
           // Balance can wait until a lost zone returns, but a full disk would stop the loads.
           groupsWithoutDestination.add(group);
         }

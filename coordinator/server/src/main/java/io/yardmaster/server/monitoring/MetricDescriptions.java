@@ -55,7 +55,8 @@ final class MetricDescriptions implements MeterFilter {
           "Shared transactions that started before an earlier one of their partitions had ended";
       case "yardmaster.load.group.size" -> "Loads in each shared transaction";
       case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";
-      case "yardmaster.master.cloned.bytes" -> "Bytes that repair and rebalancing have copied, by kind";
+      case "yardmaster.master.cloned.bytes" ->
+          "Bytes that repair and rebalancing have copied, by kind";
       case "yardmaster.master.moved.bytes" -> "Size of the replicas that rebalancing has moved";
       case "yardmaster.master.moves" -> "Replicas that rebalancing has moved, by reason";
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
