@@ -28,6 +28,8 @@ We compared both builds once, on 30 tablets of 4 MB with 0 to 5 small rowsets, w
 | With holds | 28 MB, of which clones of whole replicas were 20.6 | 2.9 MB |
 
 That is the size of five tablets, and six had 12 loads. So late corrections to old partitions, and hourly loads, no longer copy a replica. **A busy tablet still is copied whole,** and G28's "only the versions written meanwhile" is unmet for it.
+One run of `--fault zone-loss` with the holds, at 20 MB/s and with `stale_rowset_retention=20s`, cloned 341 MB of missing versions and 564 MB of whole replicas. No request was refused, and all 11,349 answers were right.
+The load p99 was above 1 s for one interval at the loss (1.6 s, with a stall of 703 ms) and for one after the return (2.1 s).
 
 | Not chosen | Why |
 |---|---|
