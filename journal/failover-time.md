@@ -153,5 +153,5 @@ With real processes, 60 nodes and three coordinators shared 12 cores of a busy m
 | With the stored epoch | 548, 211, 408, 265 | 949; 994 |
 | And the longer warm-up | 519, 507, 322, 325 | 889; 915 |
 
-At this size the difference is within the spread, and three of eight kills still missed G28's 0.5 s, all early in their runs. After a pause, the slowest load took 1.1 to 1.9 s in all builds, although the others went on; we did not find out why.
+At this size the difference is within the spread, and three of eight kills still missed G28's 0.5 s, all early in their runs. After a pause, the slowest load took 1.1 to 1.9 s in all builds, although the others went on; [it had been forwarded to the paused master](bugs/load-waits-for-paused-master.md).
 **No real cluster of 1,000 nodes has run this yet.**

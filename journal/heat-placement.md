@@ -81,7 +81,7 @@ always be stale. "Spread partitions by their measured heat" therefore also fed t
 | Publish evidence, and retries instead of a pause | 0 | 34 to 36 | 397 to 439 |
 | **Only retries** | 0 | 33 to 36 | 393 to 443 |
 
-Grouping leaves gaps between versions, and a retry finds one. "Remove the publish evidence of promotions, and wait for a slow source" deleted the watcher. A move for heat pauses commits only after ten repairs that needed a pause.
+Grouping leaves gaps between versions, and a retry finds one. "Remove the publish evidence of promotions, and wait for a slow source" deleted the watcher. A move for heat pauses commits only after [sixty repairs](bugs/heat-tests-passed-by-seed.md) that needed a pause.
 
 **The two balancers fought over tomorrow's partition.** It had no load, so the balancer of counts gathered it, and the planner spread it again: 242 moves in 30 s on 30 nodes. Both now count its forecast.
 

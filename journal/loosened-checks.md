@@ -104,7 +104,16 @@ Read by an independent tester (a model); no defect was put into the code for the
 
 The checks that changed with secondary indexes are reviewed in [their test](secondary-indexes-test.md).
 
-`RollingUpgradeTest` compares `SHOW PARTITIONS` across both releases, and now leaves out the four columns of heat that 0.3.0 lacks. No one else has checked that change.
+## Changes in the master
+
+An independent tester (a model) [checked them](master-test.md).
+
+| Change | Verdict |
+|---|---|
+| `RollingUpgradeTest` leaves the four columns of heat out of `SHOW PARTITIONS` | As strict: 0.3.0 has none of them, and every other column is still compared, also a future one. |
+| The simulator's `S1` accepts a publish, compaction limit or abort in an earlier epoch | Right for the new design. The sender must have begun a later epoch, the earlier one must be this journal's, and `S2` and `S5` still check the contents. |
+| Its `S6` lets a segment be ahead | **Weaker** than needed: it allowed that for every transaction. Now only after that transaction's `segments_only` record. |
+| A random draw was removed, because two cases of `HeatPlacementTest` failed with it | **It hid [two defects](bugs/heat-tests-passed-by-seed.md),** which are fixed. |
 
 ## Changes for altering tables without a rewrite
 
