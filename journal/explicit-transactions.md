@@ -35,3 +35,5 @@ One run on 12 cores of a shared machine, with one coordinator, three nodes, and 
 
 The rates depend on the rowsets that earlier cases had left, and the case of 16 ran first. They are probably those of the version budget, which a transaction waits for as an ungrouped load.
 A large transaction takes twice as long, because its rows go through a file and its tables are written in turn.
+
+[An independent test](commits-test.md) covered faults, DDL and recoveries.

@@ -125,3 +125,11 @@ An independent tester (a model) [checked them](master-test.md).
 ## Changes for zones
 
 `ClusterTopologyTest` lost its cases for `getLocation` and `getLatencyNanos`. Both methods are deleted, and the cases for shared domains and for a dropped node remain, so an independent tester (a model) found it as strict. No fault test changed.
+
+## Commit logs
+
+| Change | Verdict |
+|---|---|
+| Three tests of `JournaledPrecommitExportTest` drop the commit logs first | As strict: they keep their assertions, in the only state that still samples rows. `CommitLogRecoveryTest` has the exact case. |
+| `LoggedPrecommitTest` and `abortDropsSealedLog` expect one more replica | As strict: the counts are still exact, and fall by the redo log's replica. |
+| `ScriptedFixture`, `IndexChecker` and `ManifestRoundTripTest` skip commit logs | Right. The new rule of `IndexChecker` accepts a group without any entry, so only replay's own check refuses that. |
