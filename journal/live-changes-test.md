@@ -35,3 +35,14 @@ So the second export is the accurate one. The label stays taken in both, and onl
 | Each source type widened to each allowed target, with extreme values, defaults, and whole and partial rows that omit the column | 14 source types |
 | `BEGIN` over two tables across a widening, an `UPDATE` and a reordering; `LIKE`, `AS SELECT`, `INSERT OVERWRITE`, a renamed and a dropped indexed column | By hand |
 | A recovery from a manifest that predates a widening | It is refused with `UNKNOWN_COLUMN`. |
+| Three coordinators, with seven cached panels, keyed views and an index look-up compared with a model after each step: whole, partial and deleting loads, pre-commits, `UPDATE`, widenings, reorderings and replica counts | 116 steps, with 6 widenings |
+| Four writers, half of their loads in two phases, while the replica count went 3, 1, 3, 2, 5, 1, 4. A node or the master was killed after each statement. | 258 loads, each stored once |
+| An export during a change from 5 replicas to 1, with two pre-commits from before a widening, and a recovery from it | One run |
+| The simulator, with replica counts and widenings under all its faults (`AlterWorkload`) | Seeds 2,000,000 to 2,000,199 |
+
+## Not tested
+
+- Routine Load across a widening. By its code, a batch reads the table behind a barrier that follows its records.
+- Cache entries that are restored from disk after a widening. The random run drew no restart.
+- `BUCKETS AUTO` with partitions of gigabytes. Ten small partitions in quick succession each kept the initial 10 buckets.
+- The CPU time of the read barrier that each block of a buffered JSON load now starts.
