@@ -27,7 +27,7 @@ Trackers write to Kafka, and [the connector](kafka-connector.md) loses rows at i
 | Counts raise the step | `StreamState` has additive counters. A batch with rejected rows carries the most that the total may reach, so concurrent batches cannot exceed the limit together. |
 | Records of transactions are kept forever | No label is stored, and the decision of a transaction of batches alone is deleted 1,048,576 such transactions later. Its offsets refuse a repeated commit. Aborted ones stay. |
 | The unfinished transaction lacks the offsets | It keeps them. `ADMIN DISCARD LOST ROWS` pauses the job and names them. |
-| `REPLACE WITH TABLE` | Replay moves the job to the table that takes the name. |
+| `REPLACE WITH TABLE` | Replay moves the job to the table that takes the name, [unless that has a job](bugs/kafka-2.md). |
 | Replay copies all offsets four times | The check reads only the batch's offsets, and a commit copies a job once. The total size is also checked when a source or a definition grows. |
 
 ## Measurements
@@ -47,12 +47,12 @@ spaces small batches more widely when many jobs have records.
 
 ## Tests
 
-`RoutineLoadFaultTest` pauses and kills the master, a follower, brokers and a node, and pauses and resumes a job, while it checks that every read shows a growing prefix of each partition, each record once. No defect was injected to check that it can fail.
+`RoutineLoadFaultTest` pauses and kills the master, a follower, brokers and a node, and pauses and resumes a job, while it checks that every read shows a growing prefix of each partition, each record once. It [fails on an injected defect](routine-load-test.md).
 
 ## Not done
 
-- **The goal of 500 ms at p99 is not met on these 12 cores, and was not measured on 32.** At 535,000 rows a second, every phase but the rate limiter took 3 to 5 times as long as at 250,000, which suggests a lack of CPU. Also, while a group waits for the rate limiter, the later records of its partitions cannot join it, so a record can wait twice. Ordered forwards would allow a second batch of a partition into the same group.
+- **The goal of 500 ms at p99 is not met, neither on these 12 cores nor [on 32](routine-load-test.md#latency-on-32-cores).** While a group waits for the rate limiter, the later records of its partitions cannot join it, so a record can wait twice. Ordered forwards would allow a second batch of a partition into the same group.
 - Batches share transactions only within a table.
 - A recovery always pauses the job, and the operator must find the offsets. A [commit log](commit-logs.md) with the offsets could prove them, for three more rowsets in each transaction.
-- A consumer's fetch responses and the records of one poll are bounded by counts, and are not reserved before they arrive.
+- A consumer's fetch responses are [bounded, but not reserved](bugs/kafka-1.md) before they arrive.
 - Kafka jobs are not in the simulator. Debezium itself and Grafana were not run for the guide.

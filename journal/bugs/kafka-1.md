@@ -19,6 +19,11 @@ A release of the client that moves these calls fails `ClientPatchesTest`.
 | Setting the selector's limit by reflection | The SASL handshake does not use that limit. |
 | Fetch requests of our own | They need the consumer's handling of leaders, sessions and aborted transactions again. |
 
-**Still unreserved.** A fetch response for each consumer and broker, and the last decoded record of each partition whose response is partly read.
+**Many consumers.** 700 jobs that resumed on one topic with a backlog lost their coordinator of 768 MiB, and 300 did not. Each further consumer now gets smaller fetches, and the 700 jobs pass. That run takes 93 s, so it is no test.
+
+**Second fix.** The consumer keeps the record that the deserializer has refused. With 400 partitions of 3.5 MB records, it came to hold one of each paused partition, and a coordinator of 1 GiB ended after 1,342 records.
+The interrupted partition now stays unpaused until its response is read. Its cost: one response that expands greatly can fill `FetchMemory`, and delay other jobs until its own has loaded it or failed.
+
+**Still unreserved.** A fetch response for each consumer and broker, which has at least one producer batch.
 
 **Tests.** `RoutineLoadMemoryTest`, `ClientPatchesTest`.

@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.jspecify.annotations.Nullable;
 
 /** One consumer, on a virtual thread, that fetches for the readers of several topics. */
 final class Fetcher {
@@ -54,6 +56,12 @@ final class Fetcher {
   private final Map<String, PartitionReader> readersByTopic = new HashMap<>();
 
   private boolean isClosed;
+
+  /**
+   * The consumer holds a decompressed record of it, which {@link #values} has refused. It is not
+   * paused, or the consumer would go on and hold such a record of every partition.
+   */
+  private @Nullable TopicPartition interruptedPartition;
 
   private Fetcher(Map<String, Object> settings, FetchMemory memory) {
     this.settings = settings;
@@ -142,21 +150,22 @@ final class Fetcher {
       KafkaConsumer<Boolean, byte[]> consumer, Map<String, PartitionReader> readers) {
     Set<TopicPartition> full = new HashSet<>();
     readers.values().forEach(reader -> reader.collectFullPartitions(full));
+    full.remove(interruptedPartition);
+    interruptedPartition = null;
     consumer.resume(Sets.difference(consumer.paused(), full).immutableCopy());
     consumer.pause(full);
     try {
       values.startPoll();
-      ConsumerRecords<Boolean, byte[]> records = consumer.poll(POLL_TIMEOUT);
-      records
-          .nextOffsets()
-          .forEach(
-              (partition, next) ->
-                  Objects.requireNonNull(readers.get(partition.topic()))
-                      .addRecords(partition.partition(), records.records(partition), next));
+      distributeRecords(consumer.poll(POLL_TIMEOUT), readers);
+      if (values.isRefusing()) {
+        // Only a poll without earlier records throws, and so names the partition.
+        distributeRecords(consumer.poll(Duration.ZERO), readers);
+      }
     } catch (RecordDeserializationException e) {
       if (!(e.getCause() instanceof ValueDeserializer.PollLimitException)) {
         throw e;
       }
+      interruptedPartition = e.topicPartition();
     } catch (OffsetOutOfRangeException e) {
       Map<TopicPartition, OffsetAndMetadata> truncations =
           e instanceof LogTruncationException truncated ? truncated.divergentOffsets() : Map.of();
@@ -173,5 +182,18 @@ final class Fetcher {
     }
     ClientLimits.checkResponses();
     readers.values().forEach(PartitionReader::startBatches);
+    if (interruptedPartition != null && !memory.hasRoom()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_TIMEOUT);
+    }
+  }
+
+  private static void distributeRecords(
+      ConsumerRecords<Boolean, byte[]> records, Map<String, PartitionReader> readers) {
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                Objects.requireNonNull(readers.get(partition.topic()))
+                    .addRecords(partition.partition(), records.records(partition), next));
   }
 }

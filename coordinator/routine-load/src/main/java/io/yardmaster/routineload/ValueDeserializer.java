@@ -19,6 +19,7 @@ final class ValueDeserializer implements Deserializer<byte[]> {
 
   private final FetchMemory memory;
   private long pollBytes;
+  private boolean isRefusing;
 
   ValueDeserializer(FetchMemory memory) {
     this.memory = memory;
@@ -26,11 +27,18 @@ final class ValueDeserializer implements Deserializer<byte[]> {
 
   void startPoll() {
     pollBytes = 0;
+    isRefusing = false;
+  }
+
+  /** Once it has refused a value, it refuses all until {@link #startPoll}. */
+  boolean isRefusing() {
+    return isRefusing;
   }
 
   @Override
   public byte[] deserialize(String topic, Headers headers, ByteBuffer data) {
-    if (pollBytes >= MAX_POLL_BYTES || !memory.hasRoom()) {
+    isRefusing |= pollBytes >= MAX_POLL_BYTES || !memory.hasRoom();
+    if (isRefusing) {
       throw new PollLimitException();
     }
     byte[] value = new byte[Math.min(data.remaining(), ClientLimits.MAX_VALUE_BYTES)];

@@ -12,12 +12,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each input states or expands to more bytes than the coordinator's heap has. */
+/** The inputs state or expand to sizes that the coordinator must not allocate. */
 @Tag("long")
 class RoutineLoadMemoryTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -70,7 +66,7 @@ class RoutineLoadMemoryTest {
     }
 
     createTable(topic);
-    createJob(topic, topic, kafka.getBrokerList("PLAINTEXT"));
+    createJob(topic, kafka.getBrokerList("PLAINTEXT"));
 
     awaitTotals(topic, 1_000, 500_500);
   }
@@ -91,7 +87,7 @@ class RoutineLoadMemoryTest {
     }
 
     createTable("huge");
-    createJob("huge", "huge", kafka.getBrokerList("PLAINTEXT"));
+    createJob("huge", kafka.getBrokerList("PLAINTEXT"));
 
     awaitTotals("huge", 2, 5);
     assertThat(client.executeSql("SHOW ROUTINE LOAD ERRORS FOR feeds.huge"))
@@ -100,24 +96,21 @@ class RoutineLoadMemoryTest {
   }
 
   @Test
-  void loadsBacklogOfOneTopicWithManyJobs() throws SQLException {
-    int jobCount = 300;
-    kafka.createTopic("shared", 1);
-    createTable("shared");
-    for (int job = 0; job < jobCount; job++) {
-      createJob("shared" + job, "shared", kafka.getBrokerList("PLAINTEXT"));
+  void loadsLargeRecordsOfManyPartitions() {
+    int partitionCount = 300;
+    kafka.createTopic("wide", partitionCount);
+    String value = formatRow(1, "a".repeat(4_000_000));
+    try (var producer =
+        kafka.createProducer(Map.of("compression.type", "zstd", "max.request.size", 5_000_000))) {
+      for (int index = 0; index < 4 * partitionCount; index++) {
+        var _ = producer.send(new ProducerRecord<>("wide", index % partitionCount, null, value));
+      }
     }
-    executeInDatabase("PAUSE ALL ROUTINE LOAD");
-    kafka.produce(
-        "shared",
-        0,
-        IntStream.rangeClosed(1, 200)
-            .mapToObj(id -> formatRow(id, "a".repeat(20_000)))
-            .toArray(String[]::new));
 
-    executeInDatabase("RESUME ALL ROUTINE LOAD");
+    createTable("wide");
+    createJob("wide", kafka.getBrokerList("PLAINTEXT"));
 
-    awaitTotals("shared", jobCount * 200, jobCount * 20_100);
+    awaitTotals("wide", 4 * partitionCount, 4 * partitionCount);
   }
 
   @Test
@@ -126,8 +119,7 @@ class RoutineLoadMemoryTest {
     try (ServerSocket server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
       Thread.startVirtualThread(() -> answerWithHttp(server));
 
-      assertThatThrownBy(
-              () -> createJob("misdirected", "misdirected", "127.0.0.1:" + server.getLocalPort()))
+      assertThatThrownBy(() -> createJob("misdirected", "127.0.0.1:" + server.getLocalPort()))
           .rootCause()
           .hasMessageContaining("check kafka_broker_list");
     }
@@ -144,14 +136,6 @@ class RoutineLoadMemoryTest {
     }
   }
 
-  private static void executeInDatabase(String sql) throws SQLException {
-    try (Connection connection = client.openConnection();
-        Statement statement = connection.createStatement()) {
-      statement.execute("USE feeds");
-      statement.execute(sql);
-    }
-  }
-
   private static String formatRow(int id, String padding) {
     return "{\"id\":%d,\"padding\":\"%s\"}".formatted(id, padding);
   }
@@ -162,11 +146,11 @@ class RoutineLoadMemoryTest {
             .formatted(name));
   }
 
-  /** The topic and the table have one name. */
-  private static void createJob(String name, String table, String brokerList) {
+  /** The job, its topic and its table have one name. */
+  private static void createJob(String name, String brokerList) {
     client.executeSql(
-        "CREATE ROUTINE LOAD feeds.%s ON %s PROPERTIES ('format' = 'json', 'max_error_number' = '1') FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%2$s', 'property.kafka_default_offsets' = 'OFFSET_BEGINNING')"
-            .formatted(name, table, brokerList));
+        "CREATE ROUTINE LOAD feeds.%1$s ON %1$s PROPERTIES ('format' = 'json', 'max_error_number' = '1') FROM KAFKA ('kafka_broker_list' = '%2$s', 'kafka_topic' = '%1$s', 'property.kafka_default_offsets' = 'OFFSET_BEGINNING')"
+            .formatted(name, brokerList));
   }
 
   private static void awaitTotals(String table, int rowCount, int idSum) {
