@@ -40,6 +40,8 @@ So the second export is the accurate one. The label stays taken in both, and onl
 | An export during a change from 5 replicas to 1, with two pre-commits from before a widening, and a recovery from it | One run |
 | The simulator, with replica counts and widenings under all its faults (`AlterWorkload`) | Seeds 2,000,000 to 2,000,199 |
 
+With an injected defect, a marker that never exceeds 1, four of the 16 seeds that CI runs reported a violation.
+
 ## Not tested
 
 - Routine Load across a widening. By its code, a batch reads the table behind a barrier that follows its records.
