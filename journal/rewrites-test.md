@@ -15,6 +15,9 @@ Two messages misled. After `TRUNCATE`, a job failed for a row that the table no 
 
 All of these came from reading, except the last message. The builder's tests combine a rewrite with every kind of write, but not with a second change of the columns, and nothing asked what the nodes still have.
 
+Four of the 64 cases of `RewriteInterleavingTest` failed once its logged pre-commits were really logged: the load got a retryable conflict. "Let a logged load outlive a rewrite, and check its sums exactly" had already fixed that.
+`SharedLogWriter` had the same look-up for a part that is queued during a switch, and now follows the successor too. No test provokes that race.
+
 ## What found nothing
 
 | Attempt | Result |
@@ -26,6 +29,7 @@ All of these came from reading, except the last message. The builder's tests com
 | 180 values of 1 MB in one tablet, with a heap of 768 MiB | Copied |
 | A type change of 150 and 1,500 partitions | 4.2 and 34 s |
 | A routine load beside four kinds of rewrite | Each record once; now in `RoutineLoadTest` |
+| Six writers with exact models of three tables, one of each key model, beside continuous rewrites of those and of a joined dimension. They sent loads, pre-commits, partial updates and deletions, and read through an index and with repeated panels. Faults killed and paused coordinators and nodes, and wiped one node. | Two runs of 100 and 80 s had 12 faults, 1,493 loads, 213 finished and 27 cancelled rewrites, and no difference in 2,547 answers. No spill file stayed open. The script is not in the project. |
 
 A coordinator cannot restart with a stale log: the files are unlinked while open, and their index is in the heap.
 

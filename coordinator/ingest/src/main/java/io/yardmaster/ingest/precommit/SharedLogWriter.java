@@ -137,7 +137,9 @@ final class SharedLogWriter {
   /** Removes and fails the leading {@code parts} whose own partitions cannot be written. */
   private Optional<SharedLog> createLog(List<LogPart> parts) {
     while (!parts.isEmpty()) {
-      long partitionId = parts.getFirst().partitionId();
+      // A switch may have replaced the partition while the part was queued.
+      long partitionId =
+          context.getImage().catalog().rewrites().resolveId(parts.getFirst().partitionId());
       try {
         context.guard().checkPartitions(List.of(partitionId));
         logs.add(
