@@ -5,7 +5,7 @@ Usage: combined.py [recovery]
 The production benchmark runs beside them with its own checker, and its tables get the DDL too.
 With `recovery` it does not; instead all journals are lost at the end, and restored from a backup.
 
-COMBINED_SECONDS  the duration of the faults (120)
+COMBINED_SECONDS  the duration of the faults (240)
 COMBINED_SCALE    the benchmark's scale (0.1)
 COMBINED_FAULTS   comma-separated faults instead of FAULTS; empty for none
 """
@@ -14,6 +14,7 @@ import itertools
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import threading
@@ -21,20 +22,21 @@ import time
 
 import cluster
 import routine_loads
-from assertions import check_equal, check_within, exit_with_counts, run_checks
+from assertions import check_equal, check_within, exit_with_counts, map_concurrently, run_checks
 from client import BASE_PORT, run_sql, send_second_phase
 from cluster import NODES, VOTERS, get_index
-from faults import FaultInjector, divert_clients
+from faults import FaultInjector, divert_clients, run_until_applied
 from schema_changes import SchemaChanger, try_statement
 from step_clients import Clients, check_events, create_tables, events
 from step_model import DATABASE, PANELS, TABLES, format_probe_tag, record_event
 
-SECONDS = int(os.environ.get("COMBINED_SECONDS", 120))
+SECONDS = int(os.environ.get("COMBINED_SECONDS", 240))
 SCALE = float(os.environ.get("COMBINED_SCALE", 0.1))
 HAS_RECOVERY = sys.argv[1:] == ["recovery"]
 FAULTS = (
     "kill master,kill node,pause master,kill zone,isolate master,wipe node,kill follower,"
-    "transfer master,isolate node,drain follower,cut_from_nodes master,pause follower,kill voters"
+    "transfer master,isolate node,drain follower,cut_from_nodes master,pause follower,kill voters,"
+    "wipe master,replace node"
 )
 REPORT_FILE = cluster.WORK_DIRECTORY / "production.json"
 MANIFEST_FILE = cluster.WORK_DIRECTORY / "backup.jsonl"
@@ -44,6 +46,14 @@ injector = FaultInjector([f"{DATABASE}.{table}" for table in TABLES])
 
 def get_zone(name):
     return f"zone-{get_index(name) % len(VOTERS)}"
+
+
+def add_node(name):
+    run_until_applied(
+        f"ALTER SYSTEM ADD BACKEND '{cluster.get_address(name)}'"
+        f" PROPERTIES ('tag.zone' = '{get_zone(name)}')"
+    )
+    injector.nodes = NODES.copy()
 
 
 def start_cluster():
@@ -57,11 +67,7 @@ def start_cluster():
     routine_loads.start_broker()
     cluster.bootstrap_voters()
     for name in NODES:
-        run_sql(
-            f"ALTER SYSTEM ADD BACKEND '{cluster.get_address(name)}'"
-            f" PROPERTIES ('tag.zone' = '{get_zone(name)}')"
-        )
-    injector.nodes = NODES.copy()
+        add_node(name)
     cluster.wait_for_nodes()
 
 
@@ -132,7 +138,9 @@ def sample_plans():
         except Exception:
             continue
         record_event(plan=plan)
-        events.update(f"plan: {s}" for s in ("source=maintained", "Routed", "IndexSeek") if s in plan)
+        events.update(
+            f"plan: {s}" for s in ("source=maintained", "Routed", "IndexSeek") if s in plan
+        )
 
 
 def inject_faults():
@@ -151,6 +159,9 @@ def inject_faults():
             divert_clients(names, 8)
             cluster.start_members(names)
             cluster.wait_for_coordinators()
+        elif fault == "replace node":
+            names = injector.inject_fault("decommission node")
+            add_node(names[0])
         else:
             names = injector.inject_fault(fault)
         record_event(ended_fault=fault, members=names)
@@ -166,15 +177,28 @@ def check_benchmark():
 
 
 def check_recovery():
-    """The backup has open pre-commits. Half of them commit before the journals are lost."""
-    senders = [clients.add_sender() for _ in range(6)]
-    precommits = [
-        (sender, *sender.precommit_write(size))
-        for sender, size in zip(senders, ["journaled", "logged", "staged"] * 2)
-    ]
+    """The backup has pre-commits from before DDL. Half of them commit before the journals are lost."""
+
+    def precommit_write(size, table=None):
+        sender = clients.add_sender()
+        return sender, *sender.precommit_write(size, table)
+
+    def change_table(table):
+        changer = SchemaChanger(clients.stop, DATABASE, table, "shipment_id", "tag", "grams")
+        changer.run_rewrite("last rewrite", "MODIFY COLUMN shipment_id DECIMAL(12, 0) NOT NULL")
+        if table != "totals":
+            changer.alter_table("last widening", "MODIFY COLUMN step BIGINT")
+
+    committed, remaining = (
+        [precommit_write(size, table) for size in ("journaled", "logged") for table in TABLES]
+        for _ in range(2)
+    )
+    map_concurrently(change_table, TABLES)
+    remaining.append(precommit_write("staged"))
+    committed.append(precommit_write("staged"))
     cluster.run_command("export", "--output", MANIFEST_FILE)
     time.sleep(2)
-    for sender, write, label in precommits[:3]:
+    for sender, write, label in committed:
         sender.finish_precommit(write, label)
     clients.stop_and_check()
     cluster.kill_members(VOTERS)
@@ -182,10 +206,11 @@ def check_recovery():
     cluster.recover_journal(MANIFEST_FILE, "--accept", "UNKNOWN_PARTITION")
     cluster.wait_for_coordinators()
     clients.check_last_steps()
-    for _, _, label in precommits[:2]:
+    # The nodes may no longer show the outcome of the staged one.
+    for _, _, label in committed[:-1]:
         reply = send_second_phase(DATABASE, label, "commit")
         check_equal(f"repeated commit: {reply}", reply.get("state"), "VISIBLE")
-    for sender, write, label in precommits[3:]:
+    for sender, write, label in remaining:
         sender.finish_precommit(write, label)
     clients.check_last_steps()
 
@@ -198,8 +223,10 @@ def check_replicas():
         )
     check_equal("running members", list(filter(cluster.get_pid, cluster.MEMBERS)), cluster.MEMBERS)
     for name in VOTERS:
-        log = (cluster.DIRECTORY / f"{name}.log").read_text().splitlines()
-        check_equal(f"errors in the log of {name}", [s for s in log if " ERROR " in s][:1], [])
+        log = (cluster.DIRECTORY / f"{name}.log").read_text()
+        # A timer can fire after a stopping coordinator has terminated its executors.
+        errors = re.findall(r"(?m) ERROR .*$(?!\n.*RejectedExecutionException.*Terminated)", log)
+        check_equal(f"errors in the log of {name}", errors, [])
 
 
 start_cluster()

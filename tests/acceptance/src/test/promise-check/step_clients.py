@@ -133,8 +133,8 @@ class Sender(SenderModel):
         self.load_write(write, random.choice([1, 1, 2]))
         events[f"{size} load"] += 1
 
-    def precommit_write(self, size):
-        write, label = self.generate_write(random.choice(TABLES), size), next(self.labels)
+    def precommit_write(self, size, table=None):
+        write, label = self.generate_write(table or random.choice(TABLES), size), next(self.labels)
         self.send_write(write, label, two_phase_commit="true")
         return write, label
 
@@ -165,13 +165,19 @@ class Sender(SenderModel):
         ]
         # Two statements for one table, so that DDL can come between them.
         first = writes.pop(0)
-        writes = [first._replace(rows=first.rows[::2]), *writes, first._replace(rows=first.rows[1::2])]
+        writes = [
+            first._replace(rows=first.rows[::2]),
+            *writes,
+            first._replace(rows=first.rows[1::2]),
+        ]
         label, step = next(self.labels), self.last_step + 1
         ending = "ROLLBACK" if random.random() < 0.1 else "COMMIT"
 
-        def try_transaction():
+        step_lock, attempt_count = threading.Lock(), random.choice([1, 1, 2])
+
+        def try_transaction(index):
             try:
-                with connect(random.choice(COORDINATORS)) as connection:
+                with connect(index) as connection:
                     cursor = connection.cursor()
                     cursor.execute(f"BEGIN WITH LABEL {label}")
                     for write in writes:
@@ -180,8 +186,9 @@ class Sender(SenderModel):
                             f" VALUES {','.join(str(tuple(row)) for row in write.rows)}"
                         )
                         time.sleep(random.choice([0, 0, 0, 0.1, 1.5]))
-                    if ending == "COMMIT" and self.last_step < step:
-                        self.add_step(writes)
+                    with step_lock:
+                        if ending == "COMMIT" and self.last_step < step:
+                            self.add_step(writes)
                     cursor.execute(ending)
                     record_event(label=label, operation=ending, reply=cursor._result.message)
                     return b"COMMITTED" not in (cursor._result.message or b"")
@@ -191,7 +198,12 @@ class Sender(SenderModel):
                 is_used = "already been used" in str(error)
                 return is_used and fetch_load_state(DATABASE, label) == "VISIBLE"
 
-        retry_until_true(try_transaction, f"the {ending} of {label=}")
+        retry_until_true(
+            lambda: any(
+                map_concurrently(try_transaction, random.choices(COORDINATORS, k=attempt_count))
+            ),
+            f"the {ending} of {label=}",
+        )
         self.mark_visible(self.last_step)
         events[f"transaction {ending}"] += 1
 
@@ -206,7 +218,9 @@ class Sender(SenderModel):
         statement = {
             "update": f"UPDATE {DATABASE}.{table} SET grams = {rows[0].grams}, step = {step}",
             "delete": f"DELETE FROM {DATABASE}.{table}",
-        }[operation] + f" WHERE shipment_id IN {tuple(r.shipment_id for r in rows)} AND step < {step}"
+        }[
+            operation
+        ] + f" WHERE shipment_id IN {tuple(r.shipment_id for r in rows)} AND step < {step}"
 
         def try_update():
             try:
@@ -287,7 +301,9 @@ class Clients:
 
     def check_look_up(self, index, sender, table, step):
         tag = format_probe_tag(sender.sender_id, step)
-        text = f"SELECT '{table}/{tag}', sender, 1, grams FROM {DATABASE}.{table} WHERE tag = '{tag}'"
+        text = (
+            f"SELECT '{table}/{tag}', sender, 1, grams FROM {DATABASE}.{table} WHERE tag = '{tag}'"
+        )
         self.check_query(index, [f"{table}/{tag}"], text, [sender])
 
     def run_query(self, index):
