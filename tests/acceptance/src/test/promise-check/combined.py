@@ -187,7 +187,7 @@ def check_recovery():
         changer = SchemaChanger(clients.stop, DATABASE, table, "shipment_id", "tag", "grams")
         changer.run_rewrite("last rewrite", "MODIFY COLUMN shipment_id DECIMAL(12, 0) NOT NULL")
         if table != "totals":
-            changer.alter_table("last widening", "MODIFY COLUMN step BIGINT")
+            changer.alter_table("last widening", "MODIFY COLUMN sender BIGINT")
 
     committed, remaining = (
         [precommit_write(size, table) for size in ("journaled", "logged") for table in TABLES]

@@ -1,5 +1,6 @@
 """Forwards the members' advertised ports, and holds back bytes for the pairs in blocked.json."""
 
+import contextlib
 import json
 import os
 import socket
@@ -9,39 +10,45 @@ import time
 from cluster import DIRECTORY, MEMBERS, PROXY_OFFSET, get_listen_port, get_pid
 
 blocked_pairs = set()
+clients, clients_time, clients_lock = {}, 0, threading.Lock()
 
 
-def find_client(client_port, server_port):
-    """Returns the member that opened the connection, or None for another process."""
+def list_clients():
+    """Returns the member that has each TCP socket, by its local and its remote port."""
     with open("/proc/net/tcp") as ipv4, open("/proc/net/tcp6") as ipv6:
-        rows = [line.split() for line in [*ipv4, *ipv6] if f":{client_port:04X} " in line]
-    links = {
-        f"socket:[{row[9]}]"
-        for row in rows
-        if row[1].endswith(f":{client_port:04X}") and row[2].endswith(f":{server_port:04X}")
-    }
+        rows = [line.split() for file in (ipv4, ipv6) for line in file.read().splitlines()[1:]]
+    addresses_by_link = {f"socket:[{row[9]}]": row[1:3] for row in rows}
+    names_by_ports = {}
     for name in MEMBERS:
-        try:
-            entries = list(os.scandir(f"/proc/{get_pid(name)}/fd"))
-        except OSError:
-            continue
-        for entry in entries:
-            try:
-                if os.readlink(entry.path) in links:
-                    return name
-            except OSError:
-                continue
-    return None
+        with contextlib.suppress(OSError):
+            for entry in list(os.scandir(f"/proc/{get_pid(name)}/fd")):
+                with contextlib.suppress(OSError, KeyError):
+                    addresses = addresses_by_link[os.readlink(entry.path)]
+                    names_by_ports[tuple(int(address[-4:], 16) for address in addresses)] = name
+    return names_by_ports
+
+
+def find_client(ports, accept_time):
+    """Returns the member that opened the connection, or None for another process.
+
+    All connections share one listing, because one for each would stall the unblocked ones too.
+    """
+    global clients, clients_time
+    with clients_lock:
+        if clients_time < accept_time:
+            clients_time, clients = time.monotonic(), list_clients()
+        return clients.get(ports)
 
 
 def forward_connection(connection, server_name):
     ports, client_names = (connection.getpeername()[1], connection.getsockname()[1]), []
+    accept_time = time.monotonic()
 
     def is_blocked(toward_server):
         if not blocked_pairs:
             return False
         if not client_names:
-            client_names.append(find_client(*ports))
+            client_names.append(find_client(ports, accept_time))
         pair = (client_names[0], server_name)
         return (pair if toward_server else pair[::-1]) in blocked_pairs
 
