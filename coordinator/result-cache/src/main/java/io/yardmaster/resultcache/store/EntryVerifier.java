@@ -8,6 +8,10 @@ import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.Column;
+import com.google.common.collect.Lists;
+import java.util.Set;
 import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import io.yardmaster.resultcache.view.ViewState;
 import java.time.Duration;
@@ -92,6 +96,16 @@ final class EntryVerifier {
     }
   }
 
+  /**
+   * Returns false once one of {@code columns} has been widened or dropped. No query reads it at a
+   * later version, and the deltas no longer agree with a scan of it.
+   */
+  static boolean hasCurrentColumns(MetadataImage image, long partitionId, List<Column> columns) {
+    Table table = image.catalog().getTable(image.getPartition(partitionId).tableId());
+    Set<Integer> currentIds = Set.copyOf(Lists.transform(table.getColumns(), Column::getColumnId));
+    return currentIds.containsAll(Lists.transform(columns, Column::getColumnId));
+  }
+
   private static long estimateScanCost(@Nullable Partition partition) {
     return partition == null ? 0 : PartitionTablets.ofAllBuckets(partition).estimateScanCost();
   }
@@ -119,7 +133,7 @@ final class EntryVerifier {
 
   private CompletableFuture<?> verifyKeyedView(KeyedVerifier verifier) {
     MetadataImage image = environment.newestImage().get();
-    return scheduler.hasBacklog()
+    return scheduler.hasBacklog() || !verifier.hasCurrentColumns(image)
         ? completedFuture(false)
         : verifier
             .verifyView(image, scheduler.createBackgroundScanner(image))
@@ -137,6 +151,10 @@ final class EntryVerifier {
         .thenCompose(
             state ->
                 state.isEmpty()
+                        || !hasCurrentColumns(
+                            image,
+                            tablets.partition().id(),
+                            state.get().getViewState().getDefinition().getInputColumns())
                     ? completedFuture(false)
                     : compareWithScan(
                         state.get().getViewState(),

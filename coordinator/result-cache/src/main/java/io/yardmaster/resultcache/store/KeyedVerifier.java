@@ -48,6 +48,15 @@ final class KeyedVerifier {
     return image.getPartition(getSource().partitionIds().get(partitionIndex));
   }
 
+  /** Throws if a table or a partition has been dropped. */
+  boolean hasCurrentColumns(MetadataImage image) {
+    return entry.getView().sources().stream()
+        .allMatch(
+            source ->
+                EntryVerifier.hasCurrentColumns(
+                    image, source.partitionIds().getFirst(), source.layout().columns()));
+  }
+
   /** Returns whether both are consistent. The future fails if they cannot be compared. */
   CompletableFuture<Boolean> verifyView(MetadataImage image, ViewScanner scanner) {
     ArrangementScan scan =
