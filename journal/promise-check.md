@@ -11,7 +11,7 @@ checker.
 tests/acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The script's header lists the fourteen parts and what they need. The runs after the [sixth check](#runs-of-the-sixth-check) are in
+The script's header lists the parts and what they need. [The combined check](combined-check.md) describes the three newest. The runs after the [sixth check](#runs-of-the-sixth-check) are in
 [the review of loosened checks](loosened-checks.md#the-promise-check-on-50edf47d).
 
 ## Pages and their checks

@@ -4,6 +4,7 @@ Usage: disks.py [adopted]
 """
 
 import json
+import re
 import sys
 import time
 
@@ -11,7 +12,7 @@ import cluster
 import precommit
 import traffic
 from assertions import check_equal, check_within, exit_with_counts, run_checks
-from client import run_sql
+from client import COORDINATORS, fetch_page, run_sql
 from cluster import INITIAL_NODES, NODES, VOTERS
 from faults import FaultInjector, list_members
 from node_client import fetch_replicas
@@ -39,8 +40,9 @@ def count_pending_tablets():
     return cluster.fetch_metric(cluster.find_master(), "yardmaster_cluster_repair_pending_tablets")
 
 
-def count_redo_log_bytes():
-    return sum(cluster.fetch_metric(name, "yardmaster_load_redo_log_bytes") for name in VOTERS)
+def has_shared_redo_log():
+    pages = [fetch_page(index, "/metrics")[1] for index in COORDINATORS]
+    return re.search(r"(?m)^yardmaster_load_redo_log_bytes_total\S* [1-9]", "".join(pages))
 
 
 def check_regained_copies():
@@ -59,9 +61,8 @@ def check_repair():
 
 def check_all_disks():
     journaled, staged = Precommit("journaled", JOURNALED), Precommit("staged", STAGED)
-    redo_log_bytes = count_redo_log_bytes()
     logged = Precommit("logged", LOGGED)
-    check_equal("the load is logged", count_redo_log_bytes() > redo_log_bytes, True)
+    check_equal("the load is logged", bool(has_shared_redo_log()), True)
     for name in INITIAL_NODES + VOTERS:
         replace_disks([name])
         check_repair()

@@ -48,12 +48,13 @@ class WidenedCacheVerificationTest {
         Duration.ofMinutes(2),
         "verifications",
         () -> {
-          database.loadRows("t", updatedRowCount++ + ",5", "columns:id,grams", "partial_columns:true");
+          database.loadRows(
+              "t", updatedRowCount++ + ",5", "columns:id,grams", "partial_columns:true");
           database.loadRows("t", ROW_COUNT + ",0,0");
           assertThat(database.executeSql("SELECT sum(grams) FROM $db.t"))
               .containsExactly("[" + (ROW_COUNT + 4 * updatedRowCount) + "]");
           return countVerifications(client, "") >= expectedCount
- || countVerifications(client, "different") > 0;
+              || countVerifications(client, "different") > 0;
         });
   }
 

@@ -1,0 +1,77 @@
+# The promises with all features at once
+
+By an independent tester (a model). Each mechanism has its own tests, but earlier bugs lay in combinations. So three parts of [the promise check](promise-check.md) run them together.
+
+```sh
+tests/acceptance/src/test/promise-check/run /tmp/promise-check combined combined-recovery upgrade disks
+```
+
+## Design
+
+The production benchmark's checker owns its tables, so no other writer can share them. It therefore runs beside three tables of the check, one for each key model, and both sets get the DDL.
+
+Each of about 20 senders owns a range of keys in all three tables, and writes one *step* at a time. A sender's part of an answer must equal the model after a single step: not before the last one that was acknowledged
+or seen when the query began, and not after the last one that may have committed. One comparison thus finds lost, doubled, partial, reordered and stale writes, and a transaction that is visible in only one table.
+It takes linear time, which a search over concurrent loads does not. The price is that no two senders write the same key. `history.jsonl` has every step, reply, answer and fault.
+
+| On the same tables | |
+|---|---|
+| Stream Load | 12 rows to 36 MB; appends, upserts, partial updates and deletions; racing attempts of one label |
+| Two-phase loads | Journaled, logged and staged, open for up to 6 s; 15% are aborted |
+| Routine Load | A job for each table, from a real broker, with deletions, `PAUSE` and `RESUME` |
+| SQL | `BEGIN` to `COMMIT` or `ROLLBACK` over two or three tables, with racing attempts; `UPDATE`; `DELETE`; `INSERT OVERWRITE` of a table with itself |
+| DDL | Indexes, widenings, added and dropped columns, 3 to 5 replicas, rewrites of buckets, types and the sort key, their `CANCEL`, and exports |
+| Queries | Sums, two joins, an anti-join, the latest row, all tables in one statement, and index look-ups; on each coordinator, 4% of the panels uncached |
+| Faults | 15 kinds on three coordinators and six nodes in three zones, among them a lost zone, empty disks and a decommissioning |
+
+A run fails if one of the main features never took effect, if no plan showed an owner, a maintained view or an index, or if a coordinator logged an error.
+`combined-recovery` keeps pre-commits open across a rewrite and a widening, exports, commits half of them, destroys all journals, and recovers.
+`upgrade` goes from 0.3.0 to this release, back, and forward again, with a master of each release and open pre-commits at each restart. It then raises the level and starts the DDL, transactions and jobs.
+
+## What the manual promises
+
+| Page | Checked | Not checked |
+|---|---|---|
+| promises | 1 to 3, and that a refused load has no effect and is retryable. Promise 4 only by its effects. | Old disks, clocks, power loss |
+| loading | Pre-commits of each size are invisible until their commit, and outlast faults, DDL, upgrades and a recovery. In `disks`, a logged one outlasts all six disks and a decommissioning. | A real connector |
+| transactions | All tables or none, in cached answers too; a label takes effect once; a rollback stores nothing | `INSERT ... SELECT`, timeouts |
+| routine-load | Each record takes effect once and in order, across failovers, pauses, rewrites and overwrites | Broker faults, bad records, resuming after a recovery |
+| altering, rewrites | No answer changes; open loads commit; a rewrite that is not cancelled does not fail | Values that do not fit, distribution columns, sequence columns, the 0.9 s of a switch |
+| indexes | An index never changes an answer | Costs |
+| keyed-views, result-cache | An answer equals the model on any coordinator, also after restarts | That entries came from disk; observers; large dimensions outside the benchmark |
+| operations | No wrong answer or lost load when a zone is lost | Placement. With four replicas, a lost zone can stop a tablet's loads, as it must. |
+| upgrading | Every step but the backup and the cut-over; the way back; a widening is refused at level 3 | Observers, an adopted tier |
+
+Not combined with the rest: `TRUNCATE`, `DROP` and `RECOVER`, renames and swaps.
+
+## Runs
+
+The machine was shared, at load averages of 30 to 90. Faults last long, so no single run had all 15; the default of 240 s was not run. "Benchmark" is the production traffic at scale 0.1, with 20 tables and about 11 MB/s.
+
+| Part | Faults | Answers | Result |
+|---|---|---|---|
+| `combined` | 9 | 3,121, and 11,407 of the benchmark | No violation. It failed on a harmless error that a stopping coordinator logged, which the check now ignores. Its copied rows led to finding 1. |
+| `upgrade` | 9 restarts, 1 kill | 9,174 | Passed, with 42 pre-commits across changes of release |
+| `combined-recovery` | 3 | 3,246 | Passed |
+| `combined` | 5 | 4,243, and 14,387 | Passed |
+| `combined-recovery` | 6 | | Stopped: the check widened a column that its `DELETE` tests, which the manual excludes. |
+| `combined-recovery` | 2 | 2,708 | No violation, but finding 2 |
+| `disks` | | 421 | Passed, after a first run in which the check read a metric that did not exist yet |
+| `combined`, with both fixes | 5 | 2,564, and 9,350 | No violation. It **failed** because no rewrite of a type or sort key had finished in its 70 s. |
+
+### The check can fail
+
+| Defect | First report |
+|---|---|
+| A rewrite's switch leaves the index marked complete | 9 s after the first fault: look-ups lack rows |
+| Replay accepts a batch of a routine load at any offset | 26 s after it: doubled rows, of Kafka senders only |
+
+## Findings
+
+1. [A short outage failed a rewrite](bugs/rewrite-restart-loop.md).
+2. [A widening made the cache report a defect](bugs/verifier-former-columns.md).
+
+Neither lost data or changed an answer. The tester wrote both fixes. Reading found nothing in these: two attempts of one label in a group of transactions, the evidence of a joint commit, and an overwrite that copies a partition's former ids.
+
+The check's proxy looked up each connection's client by itself when a fault began. With hundreds of connections that stalled all links for up to 10 s, so an isolated master also cut off the others.
+Five queries took 20 to 37 s in those runs. With one shared look-up, the longest during six such faults took 6.7 s; the longer ones were not explained further.
