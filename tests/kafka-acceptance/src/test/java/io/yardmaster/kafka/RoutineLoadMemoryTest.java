@@ -97,12 +97,12 @@ class RoutineLoadMemoryTest {
 
   @Test
   void loadsLargeRecordsOfManyPartitions() {
-    int partitionCount = 300;
+    int partitionCount = 400;
     kafka.createTopic("wide", partitionCount);
-    String value = formatRow(1, "a".repeat(4_000_000));
+    String value = formatRow(1, "a".repeat(3_500_000));
     try (var producer =
         kafka.createProducer(Map.of("compression.type", "zstd", "max.request.size", 5_000_000))) {
-      for (int index = 0; index < 4 * partitionCount; index++) {
+      for (int index = 0; index < 6 * partitionCount; index++) {
         var _ = producer.send(new ProducerRecord<>("wide", index % partitionCount, null, value));
       }
     }
@@ -110,7 +110,7 @@ class RoutineLoadMemoryTest {
     createTable("wide");
     createJob("wide", kafka.getBrokerList("PLAINTEXT"));
 
-    awaitTotals("wide", 4 * partitionCount, 4 * partitionCount);
+    awaitTotals("wide", 6 * partitionCount, 6 * partitionCount);
   }
 
   @Test
