@@ -51,3 +51,16 @@ Wrong guesses: that one owner, or the node's one thread for each connection, lim
 500 ms needs the rows on their tablets before the checkpoint, which only [speculative transactions](shared-precommits.md#what-stands-in-the-way-of-g20) allow. Staging between the phases would hide at most the pre-commit's 100 to 390 ms,
 and nothing while all cores are busy, so it was not built. Neither was a denser redo log: without Base64 it would save, by calculation, 8% of G21's disk writes and under 3% of G20's.
 A longer warm-up would remove much of the compilers' quarter of the peak's CPU time.
+
+## Alternating runs of production traffic
+
+On an idle 32-core VM with the data on a tmpfs: 101 MB/s, seed 44, a warm-up of 50 s and a window of 30 s. *Before* lacks commit logs, the wait for a checkpoint's commits, query owners and all else that came with them, so this shows no single change.
+No request failed or was refused, and no answer was wrong. Times are p50 / p99 in ms.
+
+| Run | Before: loads | Panels | After: loads | Panels | Core-seconds that the VM waited for its host |
+|---|---|---|---|---|---|
+| 1 | 329 / 3,024 | 26 / 443 | 80 / 1,792 | 9 / 273 | 419 and 40 |
+| 2 | 81 / 1,895 | 9 / 194 | 56 / 1,183 | 8 / 64 | 32 and 13 |
+| 3 | 62 / 1,443 | 8 / 105 | 56 / 1,165 | 8 / 78 | 30 and 5 |
+
+The later build was faster in each pair, but its host was also quieter each time. So it is no slower, and a gain is not shown. Outside the five seconds of the peak, its load p99 was 290 to 560 ms.

@@ -133,3 +133,13 @@ An independent tester (a model) [checked them](master-test.md).
 | Three tests of `JournaledPrecommitExportTest` drop the commit logs first | As strict: they keep their assertions, in the only state that still samples rows. `CommitLogRecoveryTest` has the exact case. |
 | `LoggedPrecommitTest` and `abortDropsSealedLog` expect one more replica | As strict: the counts are still exact, and fall by the redo log's replica. |
 | `ScriptedFixture`, `IndexChecker` and `ManifestRoundTripTest` skip commit logs | Right. The new rule of `IndexChecker` accepts a group without any entry, so only replay's own check refuses that. |
+
+## Replica counts and the promise check
+
+Read by a model that wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `JournalChecker` and `ClusterInspector` take the replica count from the partition | As strict: `ReplicationFactorChecker` derives that count from the commands and the voters. |
+| `disks.py` logs pre-commits of up to 1 MiB, and stages larger ones than before | Stricter: it has the staged cases, and checks that a load is logged. |
+| `proxy.py` lists the clients once for many connections | It blocks the same links. A listing is always newer than the connection that it identifies. |

@@ -11,7 +11,7 @@ The machine was shared, with load averages of 30 to 70.
 | An index failed loads that would have succeeded without it. | [Fixed for grouped loads and `DROP INDEX`](bugs/index-fails-loads.md) |
 | Entries were outside the memory budgets. | [Fixed](bugs/index-entry-memory.md) |
 | A table without key columns stored an index that no query used. | The clause now has no effect, with a warning. |
-| A stuck partition stops the other partitions of its table. | [Fixed later](bugs/index-stalls-partitions.md) |
+| A stuck partition stops the other partitions of its table. | [Fixed in part](bugs/index-stalls-partitions.md) |
 | `SHOW DATA` and `SHOW TABLETS` omit segments, and `ADMIN CHECK TABLE` does not list them. | Open |
 
 ### A stuck partition stops the others
@@ -24,7 +24,7 @@ A table with `replication_num=1` had three partitions on three nodes. The node o
 | With one | `Publish Timeout` after 10 s | Refused: `b` has stayed at its version | The first becomes visible, and the next succeeds |
 
 The load into `b` took the segment's next version, and so waits for that of `a`. With three replicas it takes two failed nodes. No data is lost, and no answer is wrong.
-[Promise 5](../docs/promises.md) had said that only partitions with a common transaction wait. It named indexes too until the second remedy below was built.
+[Promise 5](../docs/promises.md) had said that only partitions with a common transaction wait. It now names indexes too. The first half of the second remedy below has since been built.
 
 | Remedy | Why it was not built |
 |---|---|

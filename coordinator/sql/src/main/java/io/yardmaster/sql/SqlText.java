@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -25,6 +26,11 @@ public final class SqlText {
   private static final int QUESTION_MARK = findTokenType("?");
   private static final int SELECT = findTokenType("SELECT");
   private static final int WITH = findTokenType("WITH");
+  private static final int ASTERISK = findTokenType("*");
+
+  /** After a multiplication sign comes an operand, and after that of COUNT a parenthesis. */
+  private static final Set<Integer> SUCCESSORS_OF_ALL_COLUMNS =
+      Set.of(findTokenType("FROM"), findTokenType(","), findTokenType("EXCEPT"));
 
   /**
    * The types that these tokens take before a string. Otherwise the string could also be their
@@ -115,6 +121,20 @@ public final class SqlText {
 
   public int getTokenCount() {
     return tokens.size();
+  }
+
+  /** Returns whether any of its queries has {@code *} or {@code table.*} as an item. */
+  public boolean selectsAllColumns() {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            index ->
+                tokens.get(index - 1).getType() == ASTERISK
+                    && SUCCESSORS_OF_ALL_COLUMNS.contains(tokens.get(index).getType()));
+  }
+
+  /** Returns whether an identifier or keyword equals {@code name}, in any letter case. */
+  public boolean containsName(String name) {
+    return tokens.stream().anyMatch(token -> Syntax.decodeIdentifier(token).equalsIgnoreCase(name));
   }
 
   public int parameterCount() {

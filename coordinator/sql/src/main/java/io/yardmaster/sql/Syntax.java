@@ -30,8 +30,12 @@ public final class Syntax {
 
   /** Returns the identifier without quotes, in its original letter case. */
   public static String decodeIdentifier(IdentifierContext identifier) {
-    String text = identifier.start.getText();
-    return identifier.start.getType() == SqlLexer.QUOTED_IDENTIFIER
+    return decodeIdentifier(identifier.start);
+  }
+
+  static String decodeIdentifier(Token token) {
+    String text = token.getText();
+    return token.getType() == SqlLexer.QUOTED_IDENTIFIER
         ? text.substring(1, text.length() - 1).replace("``", "`")
         : text;
   }

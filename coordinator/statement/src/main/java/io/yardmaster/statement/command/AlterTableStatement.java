@@ -110,6 +110,10 @@ public final class AlterTableStatement {
     TableDefinition definition =
         indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
     Optional<RewriteRequest> rewrite = editor.findRewrite(definition);
+    ColumnOrderCheck.checkViews(
+        table,
+        rewrite.map(RewriteRequest::target).orElse(definition),
+        context.getImage().catalog());
     OptionalInt replicationFactor = editor.findPartitionReplicationFactor();
     if (rewrite.isPresent()) {
       checkValid(
