@@ -43,10 +43,36 @@ A third of the queries had an owner, and 3% of those were also sent to the secon
 The deltas fell by less than 2/n, because the logs keep what their budget allows: at least 20 s of subscribed versions, and older ones up to 30% of it.
 
 With three coordinators on a **shared machine**, and 60 BI queries a second on 2 million rows, the two owners held 18 MB of arrangements each and made 3,600 and 4,400 advances. The third held none, and made 700.
-**Three against six coordinators on cores of their own is not measured,** so the sustained rate of G27 is open.
 
 With `--fault coordinator-kill` at scale 0.1 and 30 BI queries a second, on that machine, the worst panel p99 of 5 s was 733 ms, and the others were under 100 ms; no query failed. That is one run,
 with tables of at most 1.5 million rows. A paused owner and a new observer under traffic were not timed.
+
+## Three against six coordinators
+
+Commit 8af5ab2d ran on an otherwise idle machine of 32 cores, with `--observers 0` and `3` in turn and the data in memory:
+
+```sh
+bin/yardmaster benchmark production --scenario bi --scale 1 --seed 45 --preload-rows 8000000 --nodes 6 \
+  --warm-up-seconds 40 --seconds 20 --drain-seconds 10 --coordinator-cores 4 --observers 3 --directory "$(mktemp -d -p /dev/shm)/c"
+```
+
+Each run had 281 queries and about 40,600 loaded rows a second, no failed query or load, and no violation. The sizes are one sample of `/metrics` in the last 4 s of the window.
+
+| Run | Coordinators | Cores of each | Cores in all | Cache of each, MB | Keyed bytes of each, MB | Queries, p50 / p99 in ms | Loads, p50 / p99 in ms |
+|---|---|---|---|---|---|---|---|
+| 1 | 3 | 2.61, 1.83, 2.91 | 7.34 | 183, 111, 232 | 78, 0, 77 | 12.8 / 179 | 31 / 185 |
+| 3 | 3 | 1.41, 2.43, 2.34 | 6.16 | 97, 195, 220 | 0, 78, 78 | 10.5 / 123 | 26 / 116 |
+| 5 | 3 | 1.53, 2.54, 2.36 | 6.41 | 102, 162, 215 | 0, 79, 79 | 11.0 / 123 | 27 / 114 |
+| 2 | 6 | 1.39, 1.35, 2.26, 1.62, 1.18, 1.44 | 9.19 | 107, 108, 203, 97, 73, 122 | 0, 71, 81, 59, 65, 0 | 12.9 / 167 | 30 / 140 |
+| 4 | 6 | 1.32, 1.28, 2.24, 1.77, 1.27, 1.36 | 9.22 | 108, 109, 188, 104, 97, 73 | 0, 76, 76, 77, 0, 58 | 12.7 / 159 | 29 / 135 |
+| 6 | 6 | 1.46, 1.38, 2.52, 1.38, 1.35, 1.20 | 9.26 | 68, 113, 213, 122, 96, 117 | 58, 76, 78, 0, 65, 0 | 13.7 / 169 | 33 / 119 |
+
+**The work divides only in part.** By medians, the mean coordinator's CPU time fell by 28% and its cache by 31%, where an even division would save 50%. The total CPU time rose by 44%.
+The busiest coordinator went from 2.54 to 2.26 cores, and the largest cache from 220 to 203 MB; the ranges of the former overlap. Keyed bytes did not divide: four coordinators held 58 to 81 MB each, instead of two with 77 to 79 MB.
+Latency did not improve.
+
+**These runs do not show a sustained rate, so G27 is open.** The rate was fixed, no coordinator averaged more than 2.91 of its 4 cores, and the window was 20 s.
+The CPU time includes loads and JIT compilation, which still took 1.2 to 1.5 cores in all with three coordinators and 1.9 to 2.1 with six.
 
 ## Checks
 
