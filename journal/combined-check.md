@@ -75,3 +75,10 @@ Neither lost data or changed an answer. The tester wrote both fixes. Reading fou
 
 The check's proxy looked up each connection's client by itself when a fault began. With hundreds of connections that stalled all links for up to 10 s, so an isolated master also cut off the others.
 Five queries took 20 to 37 s in those runs. With one shared look-up, the longest during six such faults took 6.7 s; the longer ones were not explained further.
+
+## At the default length
+
+After the other testers' fixes, `combined` and `combined-recovery` each ran once for their default of 240 s. They made 9,161 and 15,318 checks without a failure, and finished 10 and 20 rewrites of their own tables, of which 3 and 7 changed the layout.
+
+The scripts that reproduce earlier bugs ran on nearly the same code, and 107 of 115 passed. Three more pass with `max_logged_load_bytes=0`, since their set-up needs a staged pre-commit. Four need a feature level below 3, or release 0.1.0.
+That of a second recovery stops at the risk `UNKNOWN_COLUMN` before it can decide, as it does on release 0.3.0.
