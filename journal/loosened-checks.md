@@ -143,3 +143,7 @@ Read by a model that wrote neither change.
 | `JournalChecker` and `ClusterInspector` take the replica count from the partition | As strict: `ReplicationFactorChecker` derives that count from the commands and the voters. |
 | `disks.py` logs pre-commits of up to 1 MiB, and stages larger ones than before | Stricter: it has the staged cases, and checks that a load is logged. |
 | `proxy.py` lists the clients once for many connections | It blocks the same links. A listing is always newer than the connection that it identifies. |
+
+## The differential test of rewrites
+
+It requires two rewrites in a fixed number of steps, and failed once because the first was still running at the last step. It now waits for that one at half of the steps. Its assertions are unchanged. Nobody else has reviewed this.

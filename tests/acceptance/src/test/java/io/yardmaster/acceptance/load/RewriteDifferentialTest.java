@@ -53,6 +53,9 @@ class RewriteDifferentialTest {
         """
             .formatted(aggregation, aggregation.isEmpty() ? "" : "SUM", keyModel, properties));
     for (int step = 0; step < STEP_COUNT; step++) {
+      if (step == STEP_COUNT / 2 && rewriteCount == 1) {
+        finishRewrite(); // So that a second one starts, however fast the steps are.
+      }
       advanceRewrite();
       // Several writes in a row share a round of the log.
       for (int count = random.nextInt(3); count >= 0; count--) {
@@ -60,11 +63,15 @@ class RewriteDifferentialTest {
       }
       compareTables();
     }
+    finishRewrite();
+    assertThat(rewriteCount).isGreaterThan(1);
+  }
+
+  private void finishRewrite() {
     commitPrecommit();
     allowSwitch();
     table.waitUntilFinished();
     compareTables();
-    assertThat(rewriteCount).isGreaterThan(1);
   }
 
   private void advanceRewrite() {
