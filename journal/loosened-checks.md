@@ -146,4 +146,4 @@ Read by a model that wrote neither change.
 
 ## The differential test of rewrites
 
-It requires two rewrites in a fixed number of steps, and failed once because the first was still running at the last step. It now waits for that one at half of the steps. Its assertions are unchanged. Nobody else has reviewed this.
+It requires two rewrites in a fixed number of steps, and failed once because the first was still running at the last step. It now waits for that one at half of the steps. It also commits its open pre-commit before it widens a column, which is [refused](bugs/rewrite-2.md) if that pre-commit is older than a rewrite. And it repeats a `TRUNCATE` once if a switch makes it fail with a conflict. Each of those two had failed one of 30 cases. Its assertions are unchanged. Nobody else has reviewed this.

@@ -62,7 +62,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Production traffic](production-traffic.md) | Once, at a load average of 200, 200 small two-phase writers got "No master answered". | Not reproduced. | none |
 | [Load input](load-input-test.md) | Binding a load's expressions has no reservation, and ignores `timeout`. `greatest` of empty numeric fields stores `''` in a text column. A table of one field refuses a lone row with a line break. | No fix tried. | none |
 | [Routine Load](routine-load-test.md) | At 535,000 rows a second, records are visible after 2 to 3 s, and 6 to 10 s at the p99. Batches of different tables share no transaction. After any recovery, the operator must find the offsets. Fetch responses are bounded but not reserved. A truncated Kafka partition is noticed across a pause only after its first batch. `ClientPatches` rewrites three calls of the Kafka client, so an upgrade must pass its test. | One batch of a partition is in flight; not profiled. | none |
-| [Rewrites](rewrites.md) | Deleted keys are not copied, so a table with a sequence column and deletions needs `discard_deleted_keys`. `CANCEL` of a bucket count keeps the finished partitions. A coordinator's death restarts the partitions in progress. Continuous staged pre-commits or large loads can starve the switch. One tablet is copied at a time. Caches and indexes are rebuilt after a switch. With one replica, the job waits for a dead node. | No fix tried. The simulator has no rewrites. | none |
+| [Rewrites](rewrites.md) | Deleted keys are not copied, so a table with a sequence column and deletions needs `discard_deleted_keys`. `CANCEL` of a bucket count keeps the finished partitions. A coordinator's death restarts the partitions in progress. Continuous staged pre-commits or large loads can starve the switch. A `TRUNCATE` that a switch overtakes fails retryably. One tablet is copied at a time. Caches and indexes are rebuilt after a switch. With one replica, the job waits for a dead node. | No fix tried. The simulator has no rewrites. | none |
 | [Widening](live-changes-test.md) | An open JSON load fails retryably if it has already streamed rows. A widened column costs a scan three to four times the CPU. Raising `replication_num` checks no disk space, and leaves redo logs at the old count. Each JSON block now takes a read barrier, which was not timed. | No fix tried. | none |
 | [Checkpoints](checkpoints.md) | On cores that were shared, 200 two-phase writers once all failed. A chunked two-phase load above 32 MiB logs its first part and reads it back, which was not timed. | Not examined. | none |
 | **Answers and clients** | | | |

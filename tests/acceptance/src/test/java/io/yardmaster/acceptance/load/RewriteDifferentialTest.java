@@ -2,6 +2,8 @@ package io.yardmaster.acceptance.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cli.cluster.ClusterException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -86,7 +88,11 @@ class RewriteDifferentialTest {
       if (isSwitchBlocked) {
         runStatement("ALTER TABLE $db.t ADD TEMPORARY PARTITION obstacle VALUES IN (99)");
       }
-      runStatement("ALTER TABLE $db.t " + drawChange());
+      String change = drawChange();
+      if (change.startsWith("MODIFY COLUMN code SMALLINT")) {
+        commitPrecommit(); // A widening is refused beside a pre-commit from before a rewrite.
+      }
+      runStatement("ALTER TABLE $db.t " + change);
     }
   }
 
@@ -214,7 +220,20 @@ class RewriteDifferentialTest {
 
   private void runOnBoth(String sql) {
     history.add(sql);
-    TABLES.forEach(name -> database.executeSql(sql.replace("$table", "$db." + name)));
+    TABLES.forEach(name -> executeWithRetry(sql.replace("$table", "$db." + name)));
+  }
+
+  /** A TRUNCATE that a switch overtakes fails with a conflict, and changes nothing. */
+  private void executeWithRetry(String sql) {
+    try {
+      database.executeSql(sql);
+    } catch (ClusterException e) {
+      if (!sql.startsWith("TRUNCATE")
+          || !(e.getCause() instanceof SQLTransactionRollbackException)) {
+        throw e;
+      }
+      database.executeSql(sql);
+    }
   }
 
   private void runStatement(String sql) {
