@@ -150,6 +150,10 @@ public enum Feature {
 
   /** Nodes have zones, and the command {@code ModifyNodes}. */
   ZONES(4),
+  /** The commands {@code DrainNodes} and {@code ChangeNodeAddress}. */
+  NODE_MAINTENANCE(4),
+  /** The command {@code ChangeSettings}. */
+  LIVE_SETTINGS(4),
   /** Tables have {@link Rewrites}, and partitions and columns have former ids. */
   REWRITES(4),
 

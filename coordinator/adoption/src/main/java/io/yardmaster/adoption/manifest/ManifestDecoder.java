@@ -16,6 +16,7 @@ import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.ReplicaEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.RoleLine;
+import io.yardmaster.adoption.manifest.ManifestLine.SettingsLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
@@ -47,6 +48,7 @@ import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.PrecommitRedoLog;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.ViewDefinition;
@@ -106,6 +108,7 @@ final class ManifestDecoder {
   void addLine(ManifestLine line) {
     switch (line) {
       case NodeLine node -> addNode(node);
+      case SettingsLine settings -> addSettings(settings);
       case RoleLine role -> addAccount(AccountCodec.decodeRole(role));
       case UserLine user -> addAccount(AccountCodec.decodeUser(user));
       case DatabaseLine database -> addDatabase(database);
@@ -166,6 +169,10 @@ final class ManifestDecoder {
 
   private void addNode(NodeLine line) {
     checkFormat(!line.zone().isEmpty(), "zone", ManifestLine.LATEST_FORMAT_VERSION);
+    checkFormat(line.drained(), "drained", ManifestLine.LATEST_FORMAT_VERSION);
+    checkValid(
+        line.drained() || line.repairPostponedUntilMillis() == 0,
+        "repair_postponed_until_millis needs drained=true");
     checkValid(
         HostAndPort.fromString(line.address()).hasPort(),
         "Invalid address='%s': expected host:port",
@@ -184,7 +191,21 @@ final class ManifestDecoder {
             .setRack(line.rack())
             .setZone(line.zone())
             .setDecommissioning(line.decommissioning())
+            .setDrained(line.drained())
+            .setRepairPostponedUntilMillis(line.repairPostponedUntilMillis())
             .build());
+  }
+
+  private void addSettings(SettingsLine line) {
+    checkFormat(/* isUsed= */ true, "A settings line", ManifestLine.LATEST_FORMAT_VERSION);
+    checkValid(!cluster.hasSettingOverrides(), "The settings are listed twice");
+    cluster =
+        cluster.toBuilder()
+            .setSettingOverrides(
+                SettingOverrides.newBuilder()
+                    .putAllSettings(line.settings())
+                    .putAllVariables(line.variables()))
+            .build();
   }
 
   private void addAccount(Account account) {

@@ -9,6 +9,7 @@ import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
 import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
 import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.ReplicaEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.SettingsLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
 import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
@@ -37,6 +38,7 @@ import io.yardmaster.metadata.proto.LoggedRows;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.Staging;
+import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.statement.definition.ColumnTypes;
@@ -62,17 +64,8 @@ record ManifestEncoder(MetadataImage image) {
                 cluster.getNextTxnId(),
                 hasLevel3Fields() ? image.epoch() : 0,
                 hasLevel3Fields() ? image.journalIndex() : 0)),
-        image.nodes().values().stream()
-            .map(
-                node ->
-                    new NodeLine(
-                        node.getId(),
-                        node.getAddress(),
-                        node.getRack(),
-                        getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
-                            ? node.getZone()
-                            : "",
-                        node.getDecommissioning())),
+        image.nodes().values().stream().map(this::encodeNode),
+        encodeSettings(cluster),
         image.accounts().roles().values().stream().map(AccountCodec::encodeRole),
         image.accounts().users().values().stream().map(AccountCodec::encodeUser),
         image.catalog().databases().values().stream().flatMap(this::encodeDatabase),
@@ -89,6 +82,27 @@ record ManifestEncoder(MetadataImage image) {
             .filter(_ -> getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION)
             .map(this::cancelRewrite)
             .map(JobCodec::encodeJob));
+  }
+
+  private NodeLine encodeNode(StorageNode node) {
+    boolean hasLevel4Fields = getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION;
+    return new NodeLine(
+        node.getId(),
+        node.getAddress(),
+        node.getRack(),
+        hasLevel4Fields ? node.getZone() : "",
+        node.getDecommissioning(),
+        hasLevel4Fields && node.getDrained(),
+        hasLevel4Fields ? node.getRepairPostponedUntilMillis() : 0);
+  }
+
+  private Stream<ManifestLine> encodeSettings(ClusterState cluster) {
+    return cluster.hasSettingOverrides() && getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION
+        ? Stream.of(
+            new SettingsLine(
+                new TreeMap<>(cluster.getSettingOverrides().getSettingsMap()),
+                new TreeMap<>(cluster.getSettingOverrides().getVariablesMap())))
+        : Stream.empty();
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Map;
 @JsonSubTypes({
   @JsonSubTypes.Type(name = "header", value = ManifestLine.HeaderLine.class),
   @JsonSubTypes.Type(name = "node", value = ManifestLine.NodeLine.class),
+  @JsonSubTypes.Type(name = "settings", value = ManifestLine.SettingsLine.class),
   @JsonSubTypes.Type(name = "role", value = ManifestLine.RoleLine.class),
   @JsonSubTypes.Type(name = "user", value = ManifestLine.UserLine.class),
   @JsonSubTypes.Type(name = "database", value = ManifestLine.DatabaseLine.class),
@@ -41,7 +42,17 @@ sealed interface ManifestLine {
       int formatVersion, long clusterId, long nextId, long nextTxnId, long epoch, long journalIndex)
       implements ManifestLine {}
 
-  record NodeLine(long id, String address, String rack, String zone, boolean decommissioning)
+  record NodeLine(
+      long id,
+      String address,
+      String rack,
+      String zone,
+      boolean decommissioning,
+      boolean drained,
+      long repairPostponedUntilMillis)
+      implements ManifestLine {}
+
+  record SettingsLine(Map<String, String> settings, Map<String, String> variables)
       implements ManifestLine {}
 
   record RoleLine(String name, List<GrantEntry> grants) implements ManifestLine {}

@@ -145,6 +145,15 @@ final class MetadataGenerator {
                   RegisterNode.newBuilder().setNodeId(nodeId).setStoreId(id).setIncarnationId(id)));
     }
     executeCommand(command -> command.getDecommissionNodesBuilder().addAddresses("d:1"));
+    executeCommand(
+        command -> command.getDrainNodesBuilder().addAddresses("c:1").setRepairDelayMillis(60_000));
+    executeCommand(
+        command ->
+            command
+                .getChangeSettingsBuilder()
+                .getAssignedBuilder()
+                .putSettings("max_concurrent_moves", "0")
+                .putVariables("enable_result_cache", "0"));
     nextTxnId =
         executeCommand(command -> command.getOpenIdBlockBuilder().setCoordinatorAddress("master:1"))
             .getObjectId();

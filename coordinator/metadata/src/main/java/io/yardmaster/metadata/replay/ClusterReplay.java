@@ -7,6 +7,7 @@ import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.metadata.proto.SkippedIds;
 
 /** Epochs (S1), the feature level (S14) and blocks of txn_ids (S4). */
@@ -66,6 +67,19 @@ record ClusterReplay(MetadataDelta delta) {
       }
       delta.cluster = cluster.build();
     }
+  }
+
+  void changeSettings(Command.ChangeSettings command) {
+    delta.toImage().requireFeature(Feature.LIVE_SETTINGS, "Changing a setting at runtime");
+    SettingOverrides.Builder builder = delta.cluster.getSettingOverrides().toBuilder();
+    command.getResetSettingsList().forEach(builder::removeSettings);
+    command.getResetVariablesList().forEach(builder::removeVariables);
+    SettingOverrides overrides = builder.mergeFrom(command.getAssigned()).build();
+    ClusterState.Builder cluster = delta.cluster.toBuilder().clearSettingOverrides();
+    if (!overrides.equals(SettingOverrides.getDefaultInstance())) {
+      cluster.setSettingOverrides(overrides);
+    }
+    delta.cluster = cluster.build();
   }
 
   long openIdBlock(Command.OpenIdBlock command) {

@@ -10,6 +10,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ImportStep;
+import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -109,6 +110,12 @@ record ImportReplay(MetadataDelta delta) {
     }
     if (!image.jobs().isEmpty()) {
       delta.toImage().requireFeature(Feature.JOBS, "Importing a job");
+    }
+    if (image.cluster().hasSettingOverrides()) {
+      delta.toImage().requireFeature(Feature.LIVE_SETTINGS, "Importing a setting");
+    }
+    if (image.nodes().values().stream().anyMatch(StorageNode::getDrained)) {
+      delta.toImage().requireFeature(Feature.NODE_MAINTENANCE, "Importing a drained backend");
     }
     // The epoch stays below the fence until the master has begun its term again.
     delta.cluster =

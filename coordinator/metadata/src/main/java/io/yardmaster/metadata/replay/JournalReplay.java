@@ -252,6 +252,9 @@ public final class JournalReplay {
       case SET_SUM_BOUND -> new SumBoundReplay(delta).setMeasuredBound(command.getSetSumBound());
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
       case MODIFY_NODES -> nodes.modifyNodes(command.getModifyNodes());
+      case DRAIN_NODES -> nodes.drainNodes(command.getDrainNodes());
+      case CHANGE_NODE_ADDRESS -> nodes.changeAddress(command.getChangeNodeAddress());
+      case CHANGE_SETTINGS -> new ClusterReplay(delta).changeSettings(command.getChangeSettings());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case FINALIZE_CUT_OVER -> new ImportReplay(delta).finalizeCutOver();

@@ -26,11 +26,7 @@ record NodeReplay(MetadataDelta delta) {
       delta.toImage().requireFeature(Feature.ZONES, "tag.zone");
     }
     for (String address : command.getAddressesList()) {
-      require(
-          isValidAddress(address),
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid backend address '%s': expected host:port",
-          address);
+      checkAddress(address);
       require(
           findNode(address).isEmpty(),
           ErrorCode.OBJECT_EXISTS,
@@ -56,6 +52,44 @@ record NodeReplay(MetadataDelta delta) {
               .setZone(command.hasZone() ? command.getZone() : node.getZone())
               .build());
     }
+  }
+
+  void drainNodes(Command.DrainNodes command) {
+    delta.toImage().requireFeature(Feature.NODE_MAINTENANCE, "Draining a backend");
+    for (String address : command.getAddressesList()) {
+      StorageNode.Builder node = getNode(address).toBuilder().setDrained(!command.getCancel());
+      if (command.getCancel()) {
+        node.clearRepairPostponedUntilMillis();
+      } else if (command.hasRepairDelayMillis()) {
+        node.setRepairPostponedUntilMillis(delta.timeMillis + command.getRepairDelayMillis());
+      }
+      delta.putNode(node.build());
+    }
+  }
+
+  /**
+   * The registration is part of the change, so that no acknowledgment of the process at the former
+   * address counts for a copy of its disk.
+   */
+  void changeAddress(Command.ChangeNodeAddress command) {
+    delta.toImage().requireFeature(Feature.NODE_MAINTENANCE, "Changing a backend's address");
+    checkAddress(command.getNewAddress());
+    StorageNode node = delta.toImage().getNode(command.getNodeId());
+    require(
+        node.getStoreId().isEmpty() || node.getStoreId().equals(command.getStoreId()),
+        ErrorCode.CONFLICT,
+        "The process at '%s' does not have the data directory of backend '%s': their store_ids differ",
+        command.getNewAddress(),
+        node.getAddress());
+    findNode(command.getNewAddress())
+        .ifPresent(other -> delta.putNode(other.toBuilder().setAddress(node.getAddress()).build()));
+    delta.putNode(node.toBuilder().setAddress(command.getNewAddress()).build());
+    registerNode(
+        RegisterNode.newBuilder()
+            .setNodeId(node.getId())
+            .setStoreId(command.getStoreId())
+            .setIncarnationId(command.getIncarnationId())
+            .build());
   }
 
   void registerNode(RegisterNode record) {
@@ -165,6 +199,14 @@ record NodeReplay(MetadataDelta delta) {
             () ->
                 new YardmasterException(
                     ErrorCode.OBJECT_NOT_FOUND, "Unknown backend '%s'".formatted(address)));
+  }
+
+  private static void checkAddress(String address) {
+    require(
+        isValidAddress(address),
+        ErrorCode.INVALID_ARGUMENT,
+        "Invalid backend address '%s': expected host:port",
+        address);
   }
 
   private static boolean isValidAddress(String address) {
