@@ -48,10 +48,10 @@ public final class Load implements AutoCloseable {
 
   private static final int WIDENED_SLICE_ROW_COUNT = 64;
 
-  /** Told once, with neither argument if the load was closed before its commit. */
+  /** Told once, with neither a result nor a failure if the load was closed before its commit. */
   @FunctionalInterface
   interface EndListener {
-    void handleEnd(@Nullable LoadResult result, @Nullable Throwable failure);
+    void handleEnd(long rowCount, @Nullable LoadResult result, @Nullable Throwable failure);
   }
 
   private final LoadRequest request;
@@ -306,15 +306,16 @@ public final class Load implements AutoCloseable {
       if (stream != null) {
         stream.getWriter().abort();
       }
-      endListener.handleEnd(null, null);
+      endListener.handleEnd(/* rowCount= */ 0, null, null);
     }
   }
 
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
     ended = true;
+    long rowCount = converter.getRowCount() - removedRowCount;
     return result
         .thenCompose(new DuplicateLabelCheck(context, request)::checkResult)
-        .whenComplete(endListener::handleEnd);
+        .whenComplete((value, failure) -> endListener.handleEnd(rowCount, value, failure));
   }
 
   /** Passes {@code rows} on in order, in slices of one row or at most the smallest chunk. */

@@ -74,6 +74,7 @@ public final class LoadService {
   private final ExplicitCommitter explicitCommitter;
   private final LoadMetrics metrics;
   private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
+  private volatile LoadObserver observer = (_, _, _, _) -> {};
 
   /** Runs everything on {@code loop}, as a simulation must. */
   public LoadService(
@@ -206,11 +207,17 @@ public final class LoadService {
         committer,
         new TwoPhaseRows(precommitStore, memory, request.commitOptions().twoPhase()),
         memory,
-        (result, failure) -> {
+        (rowCount, result, failure) -> {
           activeLabels.remove(label);
           memory.release();
-          metrics.recordLoad(context.loop().nanoTime() - startNanos, result, failure);
+          long durationNanos = context.loop().nanoTime() - startNanos;
+          metrics.recordLoad(durationNanos, result, failure);
+          observer.recordLoad(request.table().id(), rowCount, durationNanos, result);
         });
+  }
+
+  public void setObserver(LoadObserver observer) {
+    this.observer = observer;
   }
 
   /** Counts a load that failed before {@link #beginLoad} had returned. */

@@ -27,6 +27,12 @@ public interface QueryResult extends AutoCloseable {
   /** Returns the plan with row counts and times, as far as it has run. */
   List<String> describeExecution();
 
+  /**
+   * Returns why the query has scanned rows on the nodes, or an empty string if it has not. The
+   * reason can quote the query's literals.
+   */
+  String getScanReason();
+
   /** Returns how long the query has waited for admission. */
   Duration getQueueTime();
 

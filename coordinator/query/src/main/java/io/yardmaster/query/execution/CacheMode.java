@@ -1,6 +1,8 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.Multiset;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.cache.RefreshHistory;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.view.StageViews;
@@ -58,6 +60,21 @@ sealed interface CacheMode {
                     .filter(_ -> readsAllGroups)
                     .map(" cache=conditional reason='%s'"::formatted))
         .orElseGet(this::describeMode);
+  }
+
+  /** Returns why a run with these {@code sources} has scanned, or an empty string. */
+  default String getScanReason(Multiset<PartitionSource> sources) {
+    boolean hasScanned =
+        sources.contains(PartitionSource.SCANNED) || sources.contains(PartitionSource.BUILT);
+    return switch (this) {
+      case Uncached(String reason) -> reason;
+      case SingleVersion(String reason) -> hasScanned ? reason : "";
+      case Incremental _ when !hasScanned -> "";
+      case Incremental(StageViews views) ->
+          views.findEmbeddedTime().isPresent()
+              ? "a time is inside an expression, so a run with another time is scanned"
+              : "its entries are not built yet, were evicted, or would cost more than the scans";
+    };
   }
 
   /** Returns the text of EXPLAIN ANALYZE, which goes on to show what the run has read. */

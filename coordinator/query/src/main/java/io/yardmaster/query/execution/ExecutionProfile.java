@@ -1,7 +1,9 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.Multiset;
 import io.yardmaster.engine.plan.PlanNodeOperator;
 import io.yardmaster.protocol.OperatorStatistics;
+import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanPrinter;
@@ -11,21 +13,33 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** Knows where to find the statistics of each operator of one attempt, for EXPLAIN ANALYZE. */
 final class ExecutionProfile {
   private record LocalOperator(PhysicalPlan node, PlanNodeOperator operator) {}
 
+  private record CacheUse(CacheMode mode, Multiset<PartitionSource> sources) {}
+
   private record RemoteStage(List<PhysicalPlan> nodes, StageOutput output) {}
 
   private final List<LocalOperator> operators = new ArrayList<>();
   private final List<RemoteStage> stages = new ArrayList<>();
-  private final IdentityHashMap<PhysicalPlan, Supplier<String>> cacheUses =
-      new IdentityHashMap<>(2);
+  private final IdentityHashMap<PhysicalPlan, CacheUse> cacheUses = new IdentityHashMap<>(2);
 
-  void addCacheUse(PhysicalPlan.Gather gather, Supplier<String> description) {
-    cacheUses.put(gather, description);
+  /** The stage may add to {@code sources} later. */
+  void addCacheUse(PhysicalPlan.Gather gather, CacheMode mode, Multiset<PartitionSource> sources) {
+    cacheUses.put(gather, new CacheUse(mode, sources));
+  }
+
+  /** Returns why one of the stages has scanned, or an empty string if none has. */
+  String getScanReason() {
+    for (CacheUse use : cacheUses.values()) {
+      String reason = use.mode().getScanReason(use.sources());
+      if (!reason.isEmpty()) {
+        return reason;
+      }
+    }
+    return "";
   }
 
   void addOperator(PhysicalPlan node, PlanNodeOperator operator) {
@@ -68,8 +82,14 @@ final class ExecutionProfile {
                         storageNodeIds.getOrDefault(node, Set.of()).size(),
                         formatStatistics(fragments))));
     return PlanPrinter.printPlan(
-        plan,
-        node -> cacheUses.getOrDefault(node, () -> "").get() + annotations.getOrDefault(node, ""));
+        plan, node -> describeCacheUse(node) + annotations.getOrDefault(node, ""));
+  }
+
+  private String describeCacheUse(PhysicalPlan node) {
+    CacheUse use = cacheUses.get(node);
+    return use == null
+        ? ""
+        : use.mode().describeMode() + PartitionSource.formatCounts(use.sources());
   }
 
   /** A scan with a key list for each tablet is several scans, followed by their union. */

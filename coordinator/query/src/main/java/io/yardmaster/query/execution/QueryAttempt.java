@@ -110,6 +110,10 @@ final class QueryAttempt implements AutoCloseable {
     return bufferedBatches.isEmpty() ? computeBatch() : bufferedBatches.remove();
   }
 
+  String getScanReason() {
+    return profile.getScanReason();
+  }
+
   List<String> describeExecution() {
     return profile.describePlan(plan);
   }

@@ -132,6 +132,13 @@ final class RunningQuery implements QueryResult {
                 indexes.describeExecution()));
   }
 
+  /** The stages of a subplan that lacks its keyed view have a less specific reason. */
+  @Override
+  public String getScanReason() {
+    String stageReason = attempt == null ? "" : attempt.getScanReason();
+    return stageReason.isEmpty() ? "" : keyedSubplans.findMissReason().orElse(stageReason);
+  }
+
   @Override
   public Duration getQueueTime() {
     return control.getQueueTime();

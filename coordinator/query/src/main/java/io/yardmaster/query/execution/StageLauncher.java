@@ -112,7 +112,7 @@ final class StageLauncher {
             stateMerge == null ? null : stateMerge.getMerge(),
             cacheReaders != null,
             isHeavy);
-    profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
+    profile.addCacheUse(gather, mode, sources);
     StageContext context =
         new StageContext(template, resources.getScanHistory().findProfile(template), bytes);
     if (mode instanceof CacheMode.Uncached) {
@@ -214,11 +214,7 @@ final class StageLauncher {
             createCaller(context, null));
     List<PartitionStates> states = stage.readStates();
     sources.addAll(stage.countSources());
-    profile.addCacheUse(
-        gather,
-        () ->
-            new CacheMode.Incremental(views).describeMode()
-                + PartitionSource.formatCounts(sources));
+    profile.addCacheUse(gather, new CacheMode.Incremental(views), sources);
     return new CachedStates(template, stage, states);
   }
 

@@ -16,6 +16,7 @@ import io.yardmaster.resultcache.store.ResultCache;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class KeyedSubplans implements AutoCloseable {
   private final ScanPruner pruner;
   private final List<String> descriptions = new ArrayList<>();
   private @Nullable KeyedReader reader;
+  private @Nullable String missReason;
 
   /** {@code cache} is null if the query may not use it. */
   public KeyedSubplans(@Nullable ResultCache cache, MetadataImage image, ScanPruner pruner) {
@@ -45,9 +47,12 @@ public final class KeyedSubplans implements AutoCloseable {
           reader = reader == null ? requireNonNull(store).openReader(image, control) : reader;
           Batch rows = reader.findAnswer(query.request());
           describeView(query, "incremental source=" + (rows == null ? "scanned" : "maintained"));
-          return rows == null
-              ? node
-              : query.finisher().apply(createValues(rows, query.answerTypes()));
+          if (rows == null) {
+            missReason =
+                "its keyed view is not built yet, is behind, or would cost more than the scans";
+            return node;
+          }
+          return query.finisher().apply(createValues(rows, query.answerTypes()));
         });
   }
 
@@ -102,6 +107,11 @@ public final class KeyedSubplans implements AutoCloseable {
     return descriptions;
   }
 
+  /** Returns why {@link #substituteAnswers} has left a subplan that looks like a keyed view. */
+  public Optional<String> findMissReason() {
+    return Optional.ofNullable(missReason);
+  }
+
   private LogicalPlan rewritePlan(
       LogicalPlan node, BiFunction<LogicalPlan, KeyedQuery, LogicalPlan> rewrite) {
     // Only the first reference to a shared relation runs, but each would be answered.
@@ -126,6 +136,7 @@ public final class KeyedSubplans implements AutoCloseable {
         node.withInputs(
             node.getInputs().stream().map(input -> rewritePlan(input, rewrite)).toList());
     if (reason != null && descriptions.size() == descriptionCount) {
+      missReason = reason;
       descriptions.add("KeyedView cache=none reason='%s'".formatted(reason));
     }
     return rewritten;

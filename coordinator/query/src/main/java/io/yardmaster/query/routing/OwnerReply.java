@@ -14,7 +14,8 @@ import java.util.function.Supplier;
 /** How a query has ended on an owner. */
 sealed interface OwnerReply {
   /** The whole result. */
-  record Rows(List<Batch> batches, Duration queueTime, Supplier<List<String>> profile)
+  record Rows(
+      List<Batch> batches, Duration queueTime, String scanReason, Supplier<List<String>> profile)
       implements OwnerReply {}
 
   /** The result exceeds {@link QueryServer#MAX_RESULT_BYTES}. */
@@ -29,6 +30,7 @@ sealed interface OwnerReply {
           reply
               .addAllBatches(Lists.transform(rows.batches(), BatchCodec::encode))
               .setQueueNanos(rows.queueTime().toNanos())
+              .setScanReason(rows.scanReason())
               .addAllProfile(includesProfile ? rows.profile().get() : List.of());
       case Oversized _ -> reply.setOversized(true);
       case Failure(YardmasterException cause) ->
@@ -49,6 +51,7 @@ sealed interface OwnerReply {
         : new Rows(
             reply.getBatchesList().stream().map(batch -> BatchCodec.decode(batch, types)).toList(),
             Duration.ofNanos(reply.getQueueNanos()),
+            reply.getScanReason(),
             () -> profile);
   }
 }

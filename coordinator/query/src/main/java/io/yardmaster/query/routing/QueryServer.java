@@ -181,7 +181,8 @@ final class QueryServer {
         }
         memory.growTo(byteCount);
       }
-      return new OwnerReply.Rows(batches, result.getQueueTime(), result::describeExecution);
+      return new OwnerReply.Rows(
+          batches, result.getQueueTime(), result.getScanReason(), result::describeExecution);
     } finally {
       memory.release();
     }

@@ -73,6 +73,7 @@ final class RoutedQuery implements QueryResult {
   private final Queue<Batch> batches = new ArrayDeque<>();
   private boolean isStarted;
   private Duration queueTime = Duration.ZERO;
+  private String scanReason = "";
   private Supplier<List<String>> profile = List::of;
   private @Nullable Reservation unreadMemory;
   private volatile @Nullable QueryResult localResult;
@@ -111,6 +112,11 @@ final class RoutedQuery implements QueryResult {
   @Override
   public List<String> describeExecution() {
     return Optional.ofNullable(localResult).map(QueryResult::describeExecution).orElseGet(profile);
+  }
+
+  @Override
+  public String getScanReason() {
+    return Optional.ofNullable(localResult).map(QueryResult::getScanReason).orElse(scanReason);
   }
 
   @Override
@@ -281,6 +287,7 @@ final class RoutedQuery implements QueryResult {
     }
     batches.addAll(rows.batches());
     queueTime = rows.queueTime();
+    scanReason = rows.scanReason();
     Supplier<List<String>> ownerProfile = rows.profile();
     List<String> ownerLines = isOwn ? List.of() : List.of("Routed owner=" + call.address());
     profile = () -> ImmutableList.copyOf(Iterables.concat(ownerProfile.get(), ownerLines));
