@@ -210,6 +210,7 @@ final class ExplicitCommitter {
         .setTableName(label.getTableName())
         .setTableReplaceIndex(label.getTableReplaceIndex())
         .setResolutionIndex(label.getResolutionIndex())
+        .putAllSourceIndexes(label.getSourceIndexesMap())
         .build();
   }
 }

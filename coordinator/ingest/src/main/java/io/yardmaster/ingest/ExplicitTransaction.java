@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import io.yardmaster.metadata.CopySources;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.common.ErrorCode;
@@ -43,7 +44,7 @@ public final class ExplicitTransaction implements AutoCloseable {
    * What the transaction writes to one table.
    *
    * @param request of its last INSERT
-   * @param firstLabel has the name under which its first INSERT resolved the table
+   * @param firstLabel has the name under which its first INSERT resolved the table, and the sources of all
    */
   record TableRows(
       LoadRequest request,
@@ -153,7 +154,7 @@ public final class ExplicitTransaction implements AutoCloseable {
         new TableRows(
             statement.request(),
             schema,
-            (earlier == null ? statement : earlier).firstLabel(),
+            earlier == null ? statement.firstLabel() : addSources(earlier.firstLabel(), statement.firstLabel()),
             earlier == null
                 ? new UncommittedRows(schema.getTypes(), this::getSpillFile)
                 : earlier.rows(),
@@ -169,6 +170,13 @@ public final class ExplicitTransaction implements AutoCloseable {
       tablesById.put(schema.tableId(), table);
     }
     reservation.shrinkTo(countBufferBytes());
+  }
+
+  private static LoadLabel addSources(LoadLabel first, LoadLabel later) {
+    return first.toBuilder()
+        .putAllSourceIndexes(
+            CopySources.mergeIndexes(first.getSourceIndexesMap(), later.getSourceIndexesMap()))
+        .build();
   }
 
   private long countBufferBytes() {

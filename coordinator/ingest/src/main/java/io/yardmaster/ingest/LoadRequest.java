@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import java.util.Set;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -66,6 +67,23 @@ public record LoadRequest(
         user,
         label,
         List.copyOf(changedColumns),
+        partial,
+        partitionNames,
+        targetPartitionIds,
+        timeZone,
+        strict,
+        timeout,
+        commitOptions);
+  }
+
+  /** Returns this request for rows that are read from {@code sourceTableIds} in {@code image}. */
+  public LoadRequest withSourceTables(Set<Long> sourceTableIds, MetadataImage image) {
+    return new LoadRequest(
+        table,
+        NameResolution.of(table, image, sourceTableIds),
+        user,
+        label,
+        columns,
         partial,
         partitionNames,
         targetPartitionIds,

@@ -306,6 +306,7 @@ public final class LoadService {
         .setLabel(request.label())
         .setAttemptId(random.nextLong())
         .setResolutionIndex(resolution.journalIndex())
+        .putAllSourceIndexes(resolution.sourceIndexes())
         .setDatabaseName(resolution.databaseName())
         .setTableName(request.table().name())
         .setTableReplaceIndex(request.table().events().getReplaceIndex())

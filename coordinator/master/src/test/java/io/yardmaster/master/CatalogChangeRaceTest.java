@@ -95,6 +95,21 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   }
 
   @Test
+  void truncatesThePartitionsThatACommandInFlightLeaves() {
+    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
+    executeCommit(createCommit());
+    long loadedId = masterContext.getImage().catalog().getTable(liveId).getPartition("p").id();
+    var _ = sendCommand(createAddPartition("q", 1));
+
+    Outcome outcome =
+        executeCommand(
+            Command.newBuilder().setTruncate(Command.Truncate.newBuilder().setTableId(liveId)));
+
+    assertThat(outcome.getErrorMessage()).isEmpty();
+    assertThat(masterContext.getImage().catalog().recycleBin()).containsKey(loadedId);
+  }
+
+  @Test
   void swapUnderNewNameConflictsWithEarlierLoads() {
     Commit.Builder openLoad = createCommit();
     long txnId = executeCommit(createPrecommit()).getTxnId();

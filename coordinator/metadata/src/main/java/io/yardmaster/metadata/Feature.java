@@ -142,6 +142,12 @@ public enum Feature {
   /** Each partition has the journal indexes of its first and last load. */
   LOAD_INDEXES(4),
 
+  /** Loads name the tables whose rows they copy; see {@link CopySources}. */
+  COPY_SOURCES(4),
+
+  /** A view with a {@code *} lists the columns that it matches by position. */
+  VIEW_COLUMN_PAIRS(4),
+
   /** The property {@code dynamic_partition.reserved_history_periods}. */
   RESERVED_PERIODS(4),
 

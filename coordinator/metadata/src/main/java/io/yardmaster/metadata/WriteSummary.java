@@ -1,5 +1,6 @@
 package io.yardmaster.metadata;
 
+import io.yardmaster.metadata.proto.CopyState;
 import io.yardmaster.metadata.proto.RetainedPredicates;
 import java.util.List;
 
@@ -21,8 +22,9 @@ public record WriteSummary(
     List<RetainedPredicates> retainedPredicates,
     long firstLoadIndex,
     long lastLoadIndex,
-    List<Long> commitLogIds) {
-  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0, List.of());
+    List<Long> commitLogIds,
+    CopyState copyState) {
+  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0, List.of(), CopyState.getDefaultInstance());
 
   public WriteSummary withSumBound(double newBound) {
     return new WriteSummary(
@@ -31,12 +33,12 @@ public record WriteSummary(
         retainedPredicates,
         firstLoadIndex,
         lastLoadIndex,
-        commitLogIds);
+        commitLogIds, copyState);
   }
 
   public WriteSummary withLastDeletionIndex(long newIndex) {
     return new WriteSummary(
-        sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds);
+        sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds, copyState);
   }
 
   public WriteSummary withRetainedPredicates(List<RetainedPredicates> entries) {
@@ -46,12 +48,12 @@ public record WriteSummary(
         List.copyOf(entries),
         firstLoadIndex,
         lastLoadIndex,
-        commitLogIds);
+        commitLogIds, copyState);
   }
 
   public WriteSummary withLoadIndexes(long firstIndex, long lastIndex) {
     return new WriteSummary(
-        sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex, commitLogIds);
+        sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex, commitLogIds, copyState);
   }
 
   public WriteSummary withCommitLogIds(List<Long> logIds) {
@@ -61,7 +63,11 @@ public record WriteSummary(
         retainedPredicates,
         firstLoadIndex,
         lastLoadIndex,
-        List.copyOf(logIds));
+        List.copyOf(logIds), copyState);
+  }
+
+  public WriteSummary withCopyState(CopyState newState) {
+    return new WriteSummary(sumBound, lastDeletionIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds, newState);
   }
 
   /** Returns the bytes of one replica of each tablet. */

@@ -64,6 +64,8 @@ class ManifestRoundTripTest {
           "PartitionEntry.last_deletion_index",
           "PartitionEntry.first_load_index",
           "PartitionEntry.last_load_index",
+          "PartitionEntry.copy_state",
+          "TableEvents.empty_copy_source_indexes",
           "RecycledObject.drop_index",
           "TransactionStatus.journal_index",
           "TransactionStatus.time_millis",

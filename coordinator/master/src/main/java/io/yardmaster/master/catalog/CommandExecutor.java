@@ -229,7 +229,7 @@ public final class CommandExecutor {
           && !command.hasRelocateLoggedRows()) {
         CatalogConflicts.checkPrecommits(image, preview.image());
         CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
-        TableSwapCheck.checkLaterLoads(requested, image);
+        TableSwapCheck.checkLaterWrites(requested, image);
         expiredPartitions.checkCommand(command, image, preview.image());
         DecommissionCheck.checkRemainingNodes(command, preview.image(), nodes);
         reservations.add(limits.reserveCapacity(command, image, preview.image()));

@@ -34,16 +34,17 @@ import java.util.stream.Stream;
 public final class CatalogConflicts {
   private CatalogConflicts() {}
 
-  /** Returns whether {@code command} has conflicts with commits that replay does not decide. */
+  /** Returns whether {@code command} has conflicts with records in flight that replay does not decide. */
   static boolean conflictsWithCommits(Command command) {
     return switch (command.getKindCase()) {
       case SWAP_TABLES, RENAME_TABLE, RENAME_DATABASE, RECOVER -> true;
+      // Its placements fit only the present partitions, which a command in flight could change.
+      case TRUNCATE -> true;
       case DROP_DATABASE -> command.getDropDatabase().getForce();
       case DROP_TABLE ->
           command.getDropTable().getForce() || command.getDropTable().getForceIfUnused();
       case DROP_PARTITIONS -> command.getDropPartitions().getForce();
       case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
-      case TRUNCATE -> command.getTruncate().getForce();
       case REPLACE_PARTITIONS -> command.getReplacesAllRows();
       default -> command.getStepsCount() > 0;
     };
@@ -186,7 +187,7 @@ public final class CatalogConflicts {
     }
   }
 
-  private static boolean hasSameKeys(PartitionDefinition first, PartitionDefinition second) {
+  public static boolean hasSameKeys(PartitionDefinition first, PartitionDefinition second) {
     return first.getLowerBound().equals(second.getLowerBound())
         && first.getUpperBound().equals(second.getUpperBound())
         && Set.copyOf(first.getListKeysList()).equals(Set.copyOf(second.getListKeysList()));

@@ -228,6 +228,7 @@ public final class JournalReplay {
       case REPLACE_PARTITIONS -> {
         replacements.replacePartitions(command.getReplacePartitions());
         labels.recordOverwrite(command.getReplacePartitions());
+        new CopyReplay(delta).recordReplacement(command.getReplacePartitions());
       }
       case DROP_TEMPORARY_PARTITIONS ->
           replacements.dropTemporaryPartitions(command.getDropTemporaryPartitions());
@@ -240,6 +241,7 @@ public final class JournalReplay {
       case TRUNCATE -> {
         recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
         labels.recordTruncation(command.getTruncate());
+        new CopyReplay(delta).recordTruncation(command.getTruncate());
       }
       case RELEASE_LABELS -> labels.releaseLabels(command.getReleaseLabels());
       case RECOVER -> recycleBin.recover(command.getRecover());

@@ -69,6 +69,7 @@ record LabelReplay(MetadataDelta delta) {
         events
             .setIrreversibleRemovalIndex(getLastRemovalIndex(events))
             .clearLoaderTxnId()
+            .clearEmptyCopySourceIndexes()
             .setReplaceIndex(delta.journalIndex)
             .build());
   }

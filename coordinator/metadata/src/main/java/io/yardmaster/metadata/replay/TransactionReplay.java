@@ -78,6 +78,7 @@ record TransactionReplay(MetadataDelta delta) {
     }
     new SumBoundReplay(delta).addBounds(commit);
     recordLoadStart(commit);
+    new CopyReplay(delta).recordCommit(commit);
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)

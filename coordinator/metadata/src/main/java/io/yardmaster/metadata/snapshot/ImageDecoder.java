@@ -202,7 +202,7 @@ public final class ImageDecoder {
             List.copyOf(entry.getRetainedPredicatesList()),
             entry.getFirstLoadIndex(),
             entry.getLastLoadIndex(),
-            List.copyOf(entry.getCommitLogIdsList())));
+            List.copyOf(entry.getCommitLogIdsList()), entry.getCopyState()));
   }
 
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {

@@ -199,6 +199,9 @@ public final class ImageEncoder {
             .setUpdateTimeMillis(partition.statistics().updateTimeMillis())
             .setLayoutIndex(partition.layout().getJournalIndex())
             .setRecycled(catalog.recycleBin().containsKey(partition.id()));
+    if (partition.writes().copyState().getSerializedSize() > 0) {
+      entry.setCopyState(partition.writes().copyState());
+    }
     if (partition.definition().getReplicationFactor() != 0) {
       entry.setReplicationFactor(partition.layout().getReplicationFactor());
     }

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import io.yardmaster.statement.support.ScannedTables;
 import static io.yardmaster.sql.Syntax.decodeName;
 
 import com.google.common.base.Ascii;
@@ -247,16 +248,9 @@ public final class StatementContext implements AutoCloseable {
   /** Throws if {@code plan} reads a table with uncommitted rows of this session, which it lacks. */
   public void checkReadsNoUncommittedRows(LogicalPlan plan) {
     ExplicitTransaction transaction = session.findWritingTransaction().orElse(null);
-    if (transaction == null) {
-      return;
-    }
-    Set<LogicalPlan> visited = Sets.newIdentityHashSet();
-    for (Deque<LogicalPlan> pending = new ArrayDeque<>(List.of(plan)); !pending.isEmpty(); ) {
-      LogicalPlan node = pending.pop();
-      if (node instanceof LogicalPlan.Scan scan && transaction.writesTable(scan.tableId())) {
-        throw ExplicitTransaction.createRefusal("Reading a table that the transaction has written");
-      }
-      node.getInputs().stream().filter(visited::add).forEach(pending::push);
+    if (transaction != null
+        && ScannedTables.collectIds(plan).stream().anyMatch(transaction::writesTable)) {
+      throw ExplicitTransaction.createRefusal("Reading a table that the transaction has written");
     }
   }
 

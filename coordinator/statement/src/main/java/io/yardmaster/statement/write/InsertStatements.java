@@ -1,5 +1,6 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.statement.support.ScannedTables;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -276,8 +277,10 @@ public final class InsertStatements {
         plan.columns().size(),
         request.columns().size());
     context.checkReadsNoUncommittedRows(plan.root());
+    LoadRequest copyRequest =
+        request.withSourceTables(ScannedTables.collectIds(plan.root()), context.getImage());
     try (QueryResult result = queries.openResult(context, plan)) {
-      return SqlLoads.loadRows(loads, request, result::nextBatch, context);
+      return SqlLoads.loadRows(loads, copyRequest, result::nextBatch, context);
     }
   }
 
