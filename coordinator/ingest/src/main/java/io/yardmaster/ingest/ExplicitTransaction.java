@@ -1,6 +1,5 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.metadata.CopySources;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.common.ErrorCode;
@@ -14,6 +13,7 @@ import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.CopySources;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
@@ -44,7 +44,8 @@ public final class ExplicitTransaction implements AutoCloseable {
    * What the transaction writes to one table.
    *
    * @param request of its last INSERT
-   * @param firstLabel has the name under which its first INSERT resolved the table, and the sources of all
+   * @param firstLabel has the name under which its first INSERT resolved the table, and the sources
+   *     of all
    */
   record TableRows(
       LoadRequest request,
@@ -154,7 +155,9 @@ public final class ExplicitTransaction implements AutoCloseable {
         new TableRows(
             statement.request(),
             schema,
-            earlier == null ? statement.firstLabel() : addSources(earlier.firstLabel(), statement.firstLabel()),
+            earlier == null
+                ? statement.firstLabel()
+                : addSources(earlier.firstLabel(), statement.firstLabel()),
             earlier == null
                 ? new UncommittedRows(schema.getTypes(), this::getSpillFile)
                 : earlier.rows(),

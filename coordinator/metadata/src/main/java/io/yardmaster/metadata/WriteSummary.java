@@ -24,7 +24,8 @@ public record WriteSummary(
     long lastLoadIndex,
     List<Long> commitLogIds,
     CopyState copyState) {
-  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of(), 0, 0, List.of(), CopyState.getDefaultInstance());
+  public static final WriteSummary EMPTY =
+      new WriteSummary(0, 0, List.of(), 0, 0, List.of(), CopyState.getDefaultInstance());
 
   public WriteSummary withSumBound(double newBound) {
     return new WriteSummary(
@@ -33,12 +34,19 @@ public record WriteSummary(
         retainedPredicates,
         firstLoadIndex,
         lastLoadIndex,
-        commitLogIds, copyState);
+        commitLogIds,
+        copyState);
   }
 
   public WriteSummary withLastDeletionIndex(long newIndex) {
     return new WriteSummary(
-        sumBound, newIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds, copyState);
+        sumBound,
+        newIndex,
+        retainedPredicates,
+        firstLoadIndex,
+        lastLoadIndex,
+        commitLogIds,
+        copyState);
   }
 
   public WriteSummary withRetainedPredicates(List<RetainedPredicates> entries) {
@@ -48,12 +56,19 @@ public record WriteSummary(
         List.copyOf(entries),
         firstLoadIndex,
         lastLoadIndex,
-        commitLogIds, copyState);
+        commitLogIds,
+        copyState);
   }
 
   public WriteSummary withLoadIndexes(long firstIndex, long lastIndex) {
     return new WriteSummary(
-        sumBound, lastDeletionIndex, retainedPredicates, firstIndex, lastIndex, commitLogIds, copyState);
+        sumBound,
+        lastDeletionIndex,
+        retainedPredicates,
+        firstIndex,
+        lastIndex,
+        commitLogIds,
+        copyState);
   }
 
   public WriteSummary withCommitLogIds(List<Long> logIds) {
@@ -63,11 +78,19 @@ public record WriteSummary(
         retainedPredicates,
         firstLoadIndex,
         lastLoadIndex,
-        List.copyOf(logIds), copyState);
+        List.copyOf(logIds),
+        copyState);
   }
 
   public WriteSummary withCopyState(CopyState newState) {
-    return new WriteSummary(sumBound, lastDeletionIndex, retainedPredicates, firstLoadIndex, lastLoadIndex, commitLogIds, newState);
+    return new WriteSummary(
+        sumBound,
+        lastDeletionIndex,
+        retainedPredicates,
+        firstLoadIndex,
+        lastLoadIndex,
+        commitLogIds,
+        newState);
   }
 
   /** Returns the bytes of one replica of each tablet. */

@@ -87,6 +87,15 @@ public final class QueryPlanner {
                 .instantiate(context.getTimeZone()));
   }
 
+  /** Returns the {@code column_pairs} of a view of {@code query} with {@code columnNames}. */
+  public List<String> listColumnPairs(
+      Query query, List<String> columnNames, PlanningContext context) {
+    StatementBinder binder =
+        new StatementBinder(
+            parser, context, StatementArguments.withoutSlots(Collections.emptyList()));
+    return translateErrors(() -> binder.listColumnPairs(query, columnNames));
+  }
+
   /** Returns {@code expression} over a row of {@code columns}, with its constants folded. */
   public Expr compileExpression(
       SqlExpression expression,

@@ -244,6 +244,8 @@ final class ManifestDecoder {
             .setDefaultDatabase(line.defaultDatabase())
             .addAllColumnNames(line.columns())
             .setComment(line.comment())
+            .setChecksColumnPairs(line.checksColumnPairs())
+            .addAllColumnPairs(line.columnPairs())
             .build();
     catalog = catalog.withDatabase(database.withView(view));
   }

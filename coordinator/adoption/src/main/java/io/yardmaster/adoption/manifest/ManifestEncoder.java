@@ -131,6 +131,7 @@ record ManifestEncoder(MetadataImage image) {
   }
 
   private Stream<ManifestLine> encodeDatabase(Database database) {
+    boolean hasPairs = getFormatVersion() == ManifestLine.LATEST_FORMAT_VERSION;
     return Stream.concat(
         Stream.of(
             new DatabaseLine(database.id(), database.name(), getDropTimeMillis(database.id()))),
@@ -143,7 +144,9 @@ record ManifestEncoder(MetadataImage image) {
                         view.getQueryText(),
                         view.getDefaultDatabase(),
                         view.getColumnNamesList(),
-                        view.getComment())));
+                        view.getComment(),
+                        hasPairs && view.getChecksColumnPairs(),
+                        hasPairs ? view.getColumnPairsList() : List.of())));
   }
 
   private TableLine encodeTable(Table table) {

@@ -76,7 +76,9 @@ sealed interface ManifestLine {
       String query,
       String defaultDatabase,
       List<String> columns,
-      String comment)
+      String comment,
+      boolean checksColumnPairs,
+      List<String> columnPairs)
       implements ManifestLine {}
 
   record TableLine(

@@ -257,6 +257,8 @@ final class MetadataGenerator {
                       .setQueryText("SELECT\n1")
                       .setDefaultDatabase(chooseName())
                       .addColumnNames(chooseName())
+                      .setChecksColumnPairs(true)
+                      .addColumnPairs("x=a")
                       .setComment(chooseName()));
     }
   }

@@ -108,7 +108,8 @@ final class TableSwapCheck {
   private boolean isAfterCopy(long writeIndex, PartitionDefinition written) {
     return writeIndex > getCheckedIndex()
         && findOverlappingCopy(written)
-            .filter(copy -> isLoaded(copy) && CatalogConflicts.hasSameKeys(copy.definition(), written))
+            .filter(
+                copy -> isLoaded(copy) && CatalogConflicts.hasSameKeys(copy.definition(), written))
             .map(
                 copy ->
                     writeIndex
@@ -163,7 +164,8 @@ final class TableSwapCheck {
     return List.of(
         table.definition().getPartitioning().getKind(),
         Lists.transform(
-            Lists.transform(table.definition().getPartitioning().getColumnIdsList(), table::getColumn),
+            Lists.transform(
+                table.definition().getPartitioning().getColumnIdsList(), table::getColumn),
             column -> List.of(column.getName(), column.getColumn().getType())));
   }
 }

@@ -34,7 +34,10 @@ import java.util.stream.Stream;
 public final class CatalogConflicts {
   private CatalogConflicts() {}
 
-  /** Returns whether {@code command} has conflicts with records in flight that replay does not decide. */
+  /**
+   * Returns whether {@code command} has conflicts with records in flight that replay does not
+   * decide.
+   */
   static boolean conflictsWithCommits(Command command) {
     return switch (command.getKindCase()) {
       case SWAP_TABLES, RENAME_TABLE, RENAME_DATABASE, RECOVER -> true;

@@ -202,7 +202,8 @@ public final class ImageDecoder {
             List.copyOf(entry.getRetainedPredicatesList()),
             entry.getFirstLoadIndex(),
             entry.getLastLoadIndex(),
-            List.copyOf(entry.getCommitLogIdsList()), entry.getCopyState()));
+            List.copyOf(entry.getCommitLogIdsList()),
+            entry.getCopyState()));
   }
 
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {

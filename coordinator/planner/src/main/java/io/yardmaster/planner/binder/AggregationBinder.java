@@ -99,7 +99,8 @@ final class AggregationBinder {
     ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY);
     Set<Expr> constantKeys = new HashSet<>();
     for (SqlExpression key : Iterables.concat(sets)) {
-      if (isConstant(key) && selectList.findItemByPosition(key, Clause.GROUP_BY) == null) {
+      if (isConstant(key)
+          && selectList.findItemByPosition(key, Clause.GROUP_BY, block.getScope()) == null) {
         constantKeys.add(binder.bindExpression(key));
       }
     }
@@ -122,7 +123,7 @@ final class AggregationBinder {
 
   private Expr bindKey(SqlExpression key) {
     ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY, selectList);
-    SelectList.Item item = selectList.findItemByPosition(key, Clause.GROUP_BY);
+    SelectList.Item item = selectList.findItemByPosition(key, Clause.GROUP_BY, block.getScope());
     return Coercions.ensureType(
         item == null ? binder.bindExpression(key) : binder.bindSelectItem(item));
   }

@@ -77,6 +77,9 @@ final class QueryBinder {
     List<Relation> operands =
         operation.operands().stream().map(body -> bindQuery(new Query(body), scope)).toList();
     List<Field> commonFields = findCommonFields(operands, operation.operator());
+    operands.stream()
+        .skip(1)
+        .forEach(operand -> scope.positionalColumns().matchOperands(operands.getFirst(), operand));
     List<Field> fields = addGuardDigits(commonFields, operands);
     int keyCount = fields.size();
     List<RelNode> inputs =

@@ -139,7 +139,7 @@ final class SelectBinder {
     SelectList.Item item =
         key.expression() instanceof SqlExpression.ColumnName(List<String> name)
             ? selectList.findItem(name)
-            : selectList.findItemByPosition(key.expression(), Clause.ORDER_BY);
+            : selectList.findItemByPosition(key.expression(), Clause.ORDER_BY, block.getScope());
     Expr value =
         item == null ? binder.bindExpression(key.expression()) : binder.bindSelectItem(item);
     return new SortExpression(Coercions.ensureType(value), key);

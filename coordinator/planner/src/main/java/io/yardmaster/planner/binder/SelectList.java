@@ -54,6 +54,7 @@ record SelectList(List<SelectList.Item> items) {
         SqlExpression name = new SqlExpression.ColumnName(List.of(field.name()));
         block.setBoundValue(name, field.value());
         items.add(new Item(field.name(), name, field));
+        block.getScope().positionalColumns().addStarField(field);
       }
     }
     if (items.isEmpty()) {
@@ -104,13 +105,15 @@ record SelectList(List<SelectList.Item> items) {
   /**
    * Returns the item that {@code expression} names by its position, if it is an integer literal.
    */
-  @Nullable Item findItemByPosition(SqlExpression expression, Clause clause) {
+  @Nullable Item findItemByPosition(SqlExpression expression, Clause clause, Scope scope) {
     if (!(expression instanceof SqlExpression.Constant(Long position, _))) {
       return null;
     }
     if (position < 1 || position > items.size()) {
       throw clause.createUnknownColumnError(position.toString());
     }
-    return items.get(position.intValue() - 1);
+    Item item = items.get(position.intValue() - 1);
+    scope.positionalColumns().matchOrdinal(position.intValue(), item);
+    return item;
   }
 }

@@ -18,6 +18,8 @@ import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Project;
@@ -94,6 +96,16 @@ public final class StatementBinder {
         columns,
         context.getSlots().getSlots(),
         context.getDependencies());
+  }
+
+  /** Returns the {@link PositionalColumns} of a new view with {@code columnNames}, or none. */
+  public List<String> listColumnPairs(Query query, List<String> columnNames) {
+    Set<String> pairs = new TreeSet<>();
+    PositionalColumns collector = PositionalColumns.createCollector(pairs);
+    collector.matchColumnList(
+        columnNames,
+        new QueryBinder(context).bindQuery(query, scope.withPositionalColumns(collector)));
+    return List.copyOf(pairs);
   }
 
   /**

@@ -45,11 +45,12 @@ final class TableBinder {
         Relation relation = bindNamedTable(table);
         yield table.alias() == null ? relation : relation.rename(List.of(table.alias()), List.of());
       }
-      case TableReference.DerivedTable table ->
-          new QueryBinder(context)
-              .bindQuery(table.query(), scope)
-              .rename(
-                  table.alias() == null ? List.of() : List.of(table.alias()), table.columnNames());
+      case TableReference.DerivedTable table -> {
+        Relation relation = new QueryBinder(context).bindQuery(table.query(), scope);
+        scope.positionalColumns().matchColumnList(table.columnNames(), relation);
+        yield relation.rename(
+            table.alias() == null ? List.of() : List.of(table.alias()), table.columnNames());
+      }
       case TableReference.LateralView view ->
           new GeneratorBinder(context, scope).bindLateralView(view, bindFrom(view.input()));
       case TableReference.TableFunction function ->
@@ -69,6 +70,7 @@ final class TableBinder {
       checkNoPartitions(table);
       Relation binding =
           new QueryBinder(context).bindQuery(commonTable.definition().query(), commonTable.scope());
+      scope.positionalColumns().matchColumnList(commonTable.definition().columnNames(), binding);
       return context
           .shareCommonTable(commonTable, binding)
           .rename(List.of(name), commonTable.definition().columnNames());
@@ -97,13 +99,11 @@ final class TableBinder {
   }
 
   private Relation bindView(ViewDefinition view, List<String> name) {
-    Relation relation =
-        context.shareView(
-            name,
-            new QueryBinder(context)
-                .bindQuery(
-                    context.parseView(view.getQueryText()),
-                    scope.enterView(view.getDefaultDatabase())));
+    Scope viewScope = scope.enterView(view);
+    Relation binding =
+        new QueryBinder(context).bindQuery(context.parseView(view.getQueryText()), viewScope);
+    viewScope.positionalColumns().matchColumnList(view.getColumnNamesList(), binding);
+    Relation relation = context.shareView(name, binding);
     return context
         .getViewBarriers()
         .finishView(relation, scope.viewDepth() + 1, context.getAlgebra());

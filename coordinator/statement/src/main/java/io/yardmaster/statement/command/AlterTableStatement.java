@@ -110,7 +110,7 @@ public final class AlterTableStatement {
     TableDefinition definition =
         indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
     Optional<RewriteRequest> rewrite = editor.findRewrite(definition);
-    ColumnOrderCheck.checkViews(
+    ColumnOrderCheck.checkAlteration(
         table,
         rewrite.map(RewriteRequest::target).orElse(definition),
         context.getImage().catalog());
@@ -325,7 +325,9 @@ public final class AlterTableStatement {
     if (dropsTable) {
       context.checkPrivilege(Privilege.DROP_PRIV, name);
     }
-    long otherId = context.getTable(Privilege.ALTER_PRIV, otherName).id();
+    Table replacement = context.getTable(Privilege.ALTER_PRIV, otherName);
+    ColumnOrderCheck.checkSwap(table, replacement, context.getImage().catalog());
+    long otherId = replacement.id();
     addCommand(
         Command.newBuilder()
             .addResolvedTables(otherName.toResolvedTable(otherId))

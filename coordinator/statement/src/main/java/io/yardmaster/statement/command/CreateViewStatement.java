@@ -7,6 +7,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.plan.ResultColumn;
@@ -60,9 +61,21 @@ public record CreateViewStatement(StatementContext context, QueryRunner queries)
                     .setCreateView(
                         Command.CreateView.newBuilder()
                             .setDatabase(name.database())
-                            .setView(view)
+                            .setView(addColumnPairs(view, statement))
                             .setReplace(replaces))),
         ErrorCode.TABLE_EXISTS);
+  }
+
+  private ViewDefinition addColumnPairs(ViewDefinition view, CreateViewStatementContext statement) {
+    if (!context.getImage().supports(Feature.VIEW_COLUMN_PAIRS)
+        || !context.getText().selectsAllColumns()) {
+      return view;
+    }
+    return view.toBuilder()
+        .setChecksColumnPairs(true)
+        .addAllColumnPairs(
+            queries.listColumnPairs(context, statement.query(), view.getColumnNamesList()))
+        .build();
   }
 
   private static void checkViewColumns(ViewDefinition view, List<ResultColumn> columns) {

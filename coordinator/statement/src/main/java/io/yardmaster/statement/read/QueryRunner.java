@@ -76,6 +76,16 @@ public final class QueryRunner {
     return planQuery(context, new SyntaxTreeBuilder(context.getText()).buildQuery(query));
   }
 
+  /** Returns the {@code column_pairs} of a view of {@code query} with {@code columnNames}. */
+  public List<String> listColumnPairs(
+      StatementContext context, QueryContext query, List<String> columnNames) {
+    Query tree = new SyntaxTreeBuilder(context.getText()).buildQuery(query);
+    PlanningContext planning = createPlanningContext(context, null);
+    return context
+        .getParseTreeMemory()
+        .runScoped(() -> planner.listColumnPairs(tree, columnNames, planning));
+  }
+
   /** Plans a query whose result is stored in columns of {@code storedTypes}. */
   public QueryPlan planStoredQuery(
       StatementContext context, Query query, List<DataType> storedTypes) {

@@ -1,10 +1,8 @@
 package io.yardmaster.statement.session;
 
-import io.yardmaster.statement.support.ScannedTables;
 import static io.yardmaster.sql.Syntax.decodeName;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.RequestControl;
@@ -24,14 +22,12 @@ import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.Session.TransactionMode;
+import io.yardmaster.statement.support.ScannedTables;
 import io.yardmaster.statement.support.TableName;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

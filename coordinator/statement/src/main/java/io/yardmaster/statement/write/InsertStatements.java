@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.statement.support.ScannedTables;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -46,6 +45,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.ScannedTables;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import java.time.Duration;
