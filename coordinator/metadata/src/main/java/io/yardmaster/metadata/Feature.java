@@ -173,6 +173,9 @@ public enum Feature {
   /** A coordinator has a peer run the queries whose cache entries that peer owns. */
   ROUTED_QUERIES(4),
 
+  /** Coordinators list each other's sessions, and their measurements of tables and nodes. */
+  CLUSTER_ACTIVITY(4),
+
   /** Widened columns (see {@link StoredColumns}), and the commits that they refuse. */
   WIDENED_COLUMNS(4),
 
