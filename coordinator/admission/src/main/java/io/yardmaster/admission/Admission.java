@@ -204,7 +204,7 @@ public final class Admission {
     };
   }
 
-  private static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
+  static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
     int maxLength = settings.get(AdmissionSettings.MAX_QUEUE_LENGTH);
     return switch (group) {
       case MEDIUM_QUERIES ->

@@ -12,4 +12,8 @@ import java.time.Duration;
  *     only lower their own limits, and 0 leaves them unchanged.
  */
 public record QueryOptions(
-    String user, Duration timeout, boolean resultCacheEnabled, long memoryLimitBytes) {}
+    String user, Duration timeout, boolean resultCacheEnabled, long memoryLimitBytes) {
+  public QueryOptions withTimeout(Duration newTimeout) {
+    return new QueryOptions(user, newTimeout, resultCacheEnabled, memoryLimitBytes);
+  }
+}

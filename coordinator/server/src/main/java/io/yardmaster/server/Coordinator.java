@@ -7,6 +7,7 @@ import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.SchedulingDelayMeter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.cluster.ownership.OwnerPlanFile;
@@ -188,7 +189,13 @@ public final class Coordinator implements AutoCloseable {
             new OwnerPlanFile(
                 settings.get(CoordinatorSettings.DATA_DIRECTORY).resolve("owner-plan"),
                 startExecutor("owner-plan")));
-    serveClients(cluster, transport);
+    SchedulingDelayMeter delayMeter =
+        new SchedulingDelayMeter(
+            addComponent(new ThreadEventLoop("scheduling-delay")),
+            Thread::startVirtualThread,
+            registry);
+    cluster.ownership().attachDelayMeter(delayMeter::getDelayNanos);
+    serveClients(cluster, transport, delayMeter);
   }
 
   private ClusterContext joinCluster(MetadataStateMachine stateMachine, NettyTransport transport) {
@@ -227,7 +234,8 @@ public final class Coordinator implements AutoCloseable {
     return warmUpEnd.getCount() == 0 && !clientPorts.isDraining();
   }
 
-  private void serveClients(ClusterContext cluster, NettyTransport transport) {
+  private void serveClients(
+      ClusterContext cluster, NettyTransport transport, SchedulingDelayMeter delayMeter) {
     SqlTextParser parser = new SqlTextParser();
     Budget planCacheMemory = admission.getMemory(MemoryShare.PLAN_CACHE);
     planCacheMemory.reserve(planCacheMemory.getLimit());
@@ -261,7 +269,7 @@ public final class Coordinator implements AutoCloseable {
             authenticator,
             parser,
             planner,
-            new RoutingQueryExecutor(cluster, admission, executor),
+            new RoutingQueryExecutor(cluster, admission, delayMeter, executor),
             loads,
             routineLoads);
 

@@ -2,7 +2,6 @@ package io.yardmaster.cluster.ownership;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
-import com.google.common.primitives.Doubles;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OwnerPlan;
 import io.yardmaster.cluster.proto.WorkCost;
@@ -19,10 +18,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The master's assignments of owners by measured cost. A busy table is first assigned to the owners
- * that it has, so a coordinator that joins or returns gets it only by a move. A move replaces one
- * of two owners, or exchanges their order, and so leaves one that has the cache entries. Confined
- * to one thread. See journal/query-owners.md.
+ * The master's assignments of owners by measured cost, in proportion to {@link OwnerWeights}. A
+ * busy table is first assigned to the owners that it has, so a coordinator that joins or returns
+ * gets it only by a move. A move replaces one of two owners, or exchanges their order, and so
+ * leaves one that has the cache entries. Confined to one thread. See journal/query-owners.md.
  */
 public final class OwnerBalancer {
   private static final double AVERAGING_SECONDS = 10;
@@ -52,14 +51,26 @@ public final class OwnerBalancer {
   /** A new owner builds its entries in this time, after which the other one may be replaced. */
   private static final Duration MOVE_INTERVAL = Duration.ofSeconds(15);
 
+  /**
+   * A table that makes each of its owners slow in turn would otherwise keep losing its key index.
+   */
+  private static final Duration SLOW_TABLE_MOVE_INTERVAL = Duration.ofMinutes(1);
+
+  private static final int MAX_MOVES_FROM_SLOW_OWNER = 3;
+
   private record Move(WorkKey key, List<String> owners, double[] cores, double sumOfSquares) {}
 
   private final Map<WorkKey, Double> coresByKey = new TreeMap<>();
   private final Map<WorkKey, List<String>> assignments = new TreeMap<>();
   private final OwnerRanking ranking = new OwnerRanking(assignments);
-  private final Map<WorkKey, Long> moveNanosByKey = new HashMap<>();
+  private final Map<WorkKey, Long> nextMoveNanosByKey = new HashMap<>();
+  private final OwnerWeights weights = new OwnerWeights();
   private OwnerPlan plan = OwnerPlan.getDefaultInstance();
   private Map<String, Double> coresByAddress = Map.of();
+
+  /** The weights of the round's eligible coordinators, scaled to a mean of 1. */
+  private double[] shares = {};
+
   private long lastRoundNanos;
   private int overloadedRoundCount;
 
@@ -82,6 +93,11 @@ public final class OwnerBalancer {
     return coresByAddress.getOrDefault(address, 0.0);
   }
 
+  /** Returns the {@link OwnerWeights} below 1, by RPC address. */
+  public Map<String, Double> getReducedWeights() {
+    return weights.getReducedWeights();
+  }
+
   public void recordCosts(List<WorkCost> costs) {
     for (WorkCost cost : costs) {
       coresByKey.merge(
@@ -102,7 +118,7 @@ public final class OwnerBalancer {
     lastRoundNanos = nowNanos;
     coresByKey.replaceAll((_, cores) -> cores * decay);
     coresByKey.values().removeIf(cores -> cores < MIN_TRACKED_CORES);
-    moveNanosByKey.values().removeIf(nanos -> nowNanos - nanos > MOVE_INTERVAL.toNanos());
+    nextMoveNanosByKey.values().removeIf(nanos -> nowNanos - nanos > 0);
 
     List<String> addresses = OwnerRanking.listEligibleAddresses(liveCoordinators);
     Collection<TableWork> tables = groupByTable();
@@ -114,7 +130,13 @@ public final class OwnerBalancer {
     if (addresses.contains(masterAddress)) {
       cores[addresses.indexOf(masterAddress)] += MASTER_SHARE * computeMean(cores);
     }
-    overloadedRoundCount = isOverloaded(cores, Doubles.max(cores)) ? overloadedRoundCount + 1 : 0;
+    weights.updateWeights(liveCoordinators, /* hasWork= */ computeMean(cores) >= MIN_EXCESS_CORES);
+    shares = addresses.stream().mapToDouble(weights::getWeight).toArray();
+    double meanWeight = computeMean(shares);
+    Arrays.setAll(shares, index -> shares[index] / meanWeight);
+    boolean isAnyOverloaded =
+        IntStream.range(0, cores.length).anyMatch(index -> isOverloaded(cores, index));
+    overloadedRoundCount = isAnyOverloaded ? overloadedRoundCount + 1 : 0;
     List<WorkKey> movedKeys =
         overloadedRoundCount >= MIN_OVERLOADED_ROUND_COUNT
             ? moveKeys(busyTables, addresses, cores)
@@ -152,17 +174,24 @@ public final class OwnerBalancer {
     }
   }
 
-  /** Makes at most one move from each coordinator that is overloaded, and updates {@code cores}. */
+  /**
+   * Makes one move from each overloaded coordinator, or a few from a slow one, and updates {@code
+   * cores}.
+   */
   private List<WorkKey> moveKeys(List<TableWork> tables, List<String> addresses, double[] cores) {
     List<WorkKey> movedKeys = new ArrayList<>();
     for (int source = 0; source < cores.length; source++) {
-      Move move =
-          isOverloaded(cores, cores[source])
-              ? findBestMove(tables, addresses, cores, source)
-              : null;
-      if (move != null) {
+      boolean isSlow = isSlow(addresses.get(source));
+      int maxMoveCount = isSlow ? MAX_MOVES_FROM_SLOW_OWNER : 1;
+      for (int count = 0; count < maxMoveCount && isOverloaded(cores, source); count++) {
+        Move move = findBestMove(tables, addresses, cores, source);
+        if (move == null) {
+          break;
+        }
         assignments.put(move.key(), move.owners());
-        moveNanosByKey.put(move.key(), lastRoundNanos);
+        Duration interval =
+            isSlow && move.key().isTable() ? SLOW_TABLE_MOVE_INTERVAL : MOVE_INTERVAL;
+        nextMoveNanosByKey.put(move.key(), lastRoundNanos + interval.toNanos());
         System.arraycopy(move.cores(), 0, cores, 0, cores.length);
         movedKeys.add(move.key());
       }
@@ -176,6 +205,8 @@ public final class OwnerBalancer {
     double minMovedCores = MIN_MOVED_SHARE * mean;
     // An equal exchange of two coordinators' loads would be undone by the next noise.
     double maxSumOfSquares = sumSquares(cores) - minMovedCores * minMovedCores;
+    double maxQueryCores =
+        isSlow(addresses.get(source)) ? Double.MAX_VALUE : MAX_MOVED_QUERY_SHARE * mean;
     Move best = null;
     for (TableWork table : tables) {
       double[] otherCores = cores.clone();
@@ -185,8 +216,8 @@ public final class OwnerBalancer {
           Move move = evaluateMove(table, key, owners, addresses, otherCores);
           if (move.cores()[source] <= cores[source] - minMovedCores
               && move.sumOfSquares() < (best == null ? maxSumOfSquares : best.sumOfSquares())
-              && !overloadsTarget(cores, move.cores(), cores[source])
-              && !(key.isTable() && table.sumQueryCores() > MAX_MOVED_QUERY_SHARE * mean)) {
+              && !overloadsTarget(cores, move.cores(), source)
+              && !(key.isTable() && table.sumQueryCores() > maxQueryCores)) {
             best = move;
           }
         }
@@ -199,9 +230,9 @@ public final class OwnerBalancer {
   private List<List<String>> listAlternatives(WorkKey key, List<String> addresses, String source) {
     List<String> owners = ranking.rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT);
     if (!owners.contains(source)
-        || moveNanosByKey.containsKey(key)
+        || nextMoveNanosByKey.containsKey(key)
         || (!assignments.containsKey(key)
-            && moveNanosByKey.containsKey(WorkKey.ofTable(key.tableId())))) {
+            && nextMoveNanosByKey.containsKey(WorkKey.ofTable(key.tableId())))) {
       return List.of();
     }
     String remaining = owners.get(1 - owners.indexOf(source));
@@ -231,15 +262,21 @@ public final class OwnerBalancer {
   }
 
   /** A move costs builds, so it is not worth shifting most of an excess to another coordinator. */
-  private static boolean overloadsTarget(double[] before, double[] after, double sourceCores) {
-    double maxCores = sourceCores - MIN_EXCESS_SHARE / 2 * computeMean(before);
+  private boolean overloadsTarget(double[] before, double[] after, int source) {
+    double maxCores = before[source] / shares[source] - MIN_EXCESS_SHARE / 2 * computeMean(before);
     return IntStream.range(0, after.length)
-        .anyMatch(index -> after[index] > before[index] + 1e-9 && after[index] > maxCores);
+        .anyMatch(
+            index ->
+                after[index] > before[index] + 1e-9 && after[index] / shares[index] > maxCores);
   }
 
-  private static boolean isOverloaded(double[] allCores, double cores) {
-    double mean = computeMean(allCores);
-    return cores - mean > Math.max(MIN_EXCESS_CORES, MIN_EXCESS_SHARE * mean);
+  private boolean isOverloaded(double[] cores, int index) {
+    double targetCores = shares[index] * computeMean(cores);
+    return cores[index] - targetCores > Math.max(MIN_EXCESS_CORES, MIN_EXCESS_SHARE * targetCores);
+  }
+
+  private boolean isSlow(String address) {
+    return weights.getWeight(address) < OwnerWeights.SLOW_WEIGHT;
   }
 
   private static void addCores(double[] sums, double[] cores, int sign) {
@@ -250,7 +287,10 @@ public final class OwnerBalancer {
     return Arrays.stream(cores).sum() / cores.length;
   }
 
-  private static double sumSquares(double[] cores) {
-    return Arrays.stream(cores).map(value -> value * value).sum();
+  /** It is least if {@code cores} are in proportion to the shares. */
+  private double sumSquares(double[] cores) {
+    return IntStream.range(0, cores.length)
+        .mapToDouble(index -> cores[index] * cores[index] / shares[index])
+        .sum();
   }
 }

@@ -8,11 +8,12 @@ import io.yardmaster.cluster.proto.OwnerPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator exchanges with the master's {@link OwnerBalancer} in its heartbeats: the cost
- * of its recent work, for the assignments. Thread-safe.
+ * of its recent work and its scheduling delay, for the assignments and weights. Thread-safe.
  */
 public final class OwnerExchange {
   /** Bounds a heartbeat, and the memory while no master answers. */
@@ -22,6 +23,8 @@ public final class OwnerExchange {
   private volatile OwnerRanking ranking = new OwnerRanking(Map.of());
   private volatile OwnerPlan plan = OwnerPlan.getDefaultInstance();
   private volatile boolean hasMasterPlan;
+  private volatile Map<String, Double> weightsByAddress = Map.of();
+  private volatile LongSupplier schedulingDelayNanos = () -> 0;
 
   /** Guarded by this. */
   private @Nullable OwnerPlanFile file;
@@ -37,6 +40,7 @@ public final class OwnerExchange {
           .setQueryGroup(key.queryGroup())
           .setCpuNanos(requireNonNullElse(cpuNanosByKey.remove(key), 0L));
     }
+    heartbeat.setSchedulingDelayNanos(schedulingDelayNanos.getAsLong());
     if (!hasMasterPlan) {
       heartbeat.setOwnerPlan(plan);
     }
@@ -45,6 +49,9 @@ public final class OwnerExchange {
   /** Keeps the previous assignments if {@code status} is that of a master without a plan. */
   public synchronized void updatePlan(ClusterStatus status) {
     hasMasterPlan = status.hasOwnerPlan();
+    if (hasMasterPlan) {
+      weightsByAddress = status.getOwnerWeightsMap();
+    }
     if (status.hasOwnerPlan() && !status.getOwnerPlan().equals(plan)) {
       setPlan(status.getOwnerPlan());
       if (file != null) {
@@ -64,6 +71,14 @@ public final class OwnerExchange {
         setPlan(savedPlan);
       }
     }
+  }
+
+  void attachDelayMeter(LongSupplier delayNanos) {
+    schedulingDelayNanos = delayNanos;
+  }
+
+  double getWeight(String address) {
+    return weightsByAddress.getOrDefault(address, 1.0);
   }
 
   void recordWork(WorkKey key, long cpuNanos) {

@@ -4,6 +4,7 @@ import io.yardmaster.metadata.proto.Job;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,12 @@ public interface Ownership {
    * {@code key} and so hold their entries. None has failed a probe.
    */
   List<String> listQueryOwners(WorkKey key);
+
+  /** Returns the part of an equal share that {@code address} should own: 1 unless it is slow. */
+  double getWeight(String address);
+
+  /** Reports this coordinator's scheduling delay to the master, which derives the weights. */
+  void attachDelayMeter(LongSupplier delayNanos);
 
   /** Counts a query that has run here as an owner's work. */
   void recordQuery(WorkKey key, long cpuNanos);

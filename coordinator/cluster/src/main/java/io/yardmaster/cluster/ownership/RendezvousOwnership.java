@@ -3,9 +3,11 @@ package io.yardmaster.cluster.ownership;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.proto.Job;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,10 @@ public final class RendezvousOwnership implements Ownership {
     this.clock = clock;
   }
 
-  /** Divides the coordinators evenly among the table's owners, each of which takes itself. */
+  /**
+   * Divides the coordinators evenly among the table's owners, each of which takes itself. Slow ones
+   * are skipped at once, since grouping has no state that a new owner would have to build.
+   */
   @Override
   public @Nullable String routeLoad(long tableId, long rowBytes, long maxGroupBytes) {
     WorkKey key = WorkKey.ofTable(tableId);
@@ -59,9 +64,18 @@ public final class RendezvousOwnership implements Ownership {
     int ownerCount =
         ownerCounts.recordLoad(
             tableId, rowBytes, maxGroupBytes, addresses.size(), clock.nanoTime());
+    List<String> fastAddresses = new ArrayList<>(addresses);
+    fastAddresses.removeIf(address -> getWeight(address) < OwnerWeights.SLOW_WEIGHT);
     List<String> owners =
-        exchange.getRanking().rankOwners(key, addresses, ownerCount == 1 ? 1 : addresses.size());
-    return findHealthyPeer(owners.get(Math.max(0, owners.indexOf(ownAddress)) % ownerCount));
+        exchange
+            .getRanking()
+            .rankOwners(
+                key,
+                fastAddresses.isEmpty() ? addresses : fastAddresses,
+                ownerCount == 1 ? 1 : addresses.size());
+    int ownRank = owners.indexOf(ownAddress);
+    int callerIndex = ownRank >= 0 ? ownRank : Math.max(0, addresses.indexOf(ownAddress));
+    return findHealthyPeer(owners.get(callerIndex % Math.min(ownerCount, owners.size())));
   }
 
   /** All partitions of a table have its first owner, which has the rows of the grouped loads. */
@@ -82,6 +96,16 @@ public final class RendezvousOwnership implements Ownership {
         exchange.getRanking().rankOwners(key, listEligibleOwners(), OwnerRanking.QUERY_OWNER_COUNT);
     owners.removeIf(address -> !address.equals(ownAddress) && !isPeerHealthy.test(address));
     return owners.isEmpty() ? List.of(ownAddress) : owners;
+  }
+
+  @Override
+  public double getWeight(String address) {
+    return exchange.getWeight(address);
+  }
+
+  @Override
+  public void attachDelayMeter(LongSupplier delayNanos) {
+    exchange.attachDelayMeter(delayNanos);
   }
 
   @Override

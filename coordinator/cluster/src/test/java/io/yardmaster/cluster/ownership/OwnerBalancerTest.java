@@ -9,6 +9,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.WorkCost;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +24,7 @@ class OwnerBalancerTest {
   private final List<String> addresses =
       new ArrayList<>(IntStream.range(0, 6).mapToObj("c%d:9010"::formatted).toList());
   private final Map<WorkKey, Double> coresByKey = new TreeMap<>();
+  private final Map<String, Long> delayMillisByAddress = new HashMap<>();
   private final Random random = new Random(1);
   private OwnerBalancer balancer = new OwnerBalancer(0);
   private long nowNanos;
@@ -106,6 +108,61 @@ class OwnerBalancerTest {
     assertThat(runRounds(30)).isLessThan(3);
   }
 
+  @Test
+  void slowCoordinatorLosesItsWorkWithinSecondsAndRegainsItLater() {
+    addZipfTables();
+    runRounds(90);
+    String slowAddress = addresses.getLast();
+    double equalCores = balancer.getCores(slowAddress);
+
+    delayMillisByAddress.put(slowAddress, 20L);
+    runRounds(8);
+    assertThat(balancer.getCores(slowAddress)).isLessThan(equalCores / 2);
+    runRounds(60);
+    assertThat(runRounds(120)).as("moves while it stays slow").isLessThan(5);
+
+    delayMillisByAddress.clear();
+    runRounds(120);
+    assertThat(balancer.getReducedWeights()).isEmpty();
+    assertThat(balancer.getCores(slowAddress)).isGreaterThan(equalCores / 2);
+  }
+
+  @Test
+  void keepsTheWeightsThroughShortDelays() {
+    addZipfTables();
+    runRounds(90);
+
+    for (int repetition = 0; repetition < 10; repetition++) {
+      delayMillisByAddress.put(addresses.getLast(), 200L);
+      runRounds(2);
+      assertThat(balancer.getReducedWeights()).isEmpty();
+      delayMillisByAddress.clear();
+      runRounds(1);
+    }
+  }
+
+  @Test
+  void keepsTheWeightsWhileAllAreSaturated() {
+    addZipfTables();
+    runRounds(90);
+    addresses.forEach(address -> delayMillisByAddress.put(address, 40L));
+    delayMillisByAddress.put(addresses.getLast(), 200L);
+
+    runRounds(10);
+
+    assertThat(balancer.getReducedWeights()).isEmpty();
+  }
+
+  @Test
+  void keepsTheWeightsOfAnIdleCluster() {
+    coresByKey.put(WorkKey.ofTable(1), 0.05);
+    delayMillisByAddress.put(addresses.getLast(), 200L);
+
+    runRounds(30);
+
+    assertThat(balancer.getReducedWeights()).isEmpty();
+  }
+
   /** The hottest of 40 tables has an eighth of the work. */
   private void addZipfTables() {
     for (long tableId = 1; tableId <= 40; tableId++) {
@@ -134,7 +191,13 @@ class OwnerBalancerTest {
       nowNanos += 1_000_000_000;
       List<CoordinatorStatus> coordinators =
           Lists.transform(
-              addresses, address -> CoordinatorStatus.newBuilder().setRpcAddress(address).build());
+              addresses,
+              address ->
+                  CoordinatorStatus.newBuilder()
+                      .setRpcAddress(address)
+                      .setSchedulingDelayNanos(
+                          1_000_000 * delayMillisByAddress.getOrDefault(address, 1L))
+                      .build());
       moveCount += balancer.runRound(coordinators, MASTER, nowNanos).size();
     }
     return moveCount;

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
+import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.OwnerPlan;
 import io.yardmaster.common.EventLoop;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ class RendezvousOwnershipTest {
       new ArrayList<>(List.of("Aa:9010", "BB:9010", "c:9010", "d:9010", "e:9010", "f:9010"));
 
   private final Set<String> unhealthyAddresses = new HashSet<>();
+  private final OwnerExchange exchange = new OwnerExchange();
 
   @Test
   void choosesSameOwnersAsFeatureLevel3OnEveryCoordinator() {
@@ -40,6 +43,25 @@ class RendezvousOwnershipTest {
         assertThat(ownership.routeLoad(tableId, 1_000, MAX_GROUP_BYTES)).isEqualTo(expectedPeer);
         assertThat(ownership.findDeltaOwner(tableId, tableId + 1)).isEqualTo(expectedPeer);
       }
+    }
+  }
+
+  @Test
+  void groupsTheLoadsOfASlowOwnerOnTheSecondOneAndLeavesItTheDeltas() {
+    List<String> owners = createOwnership("c:9010").listQueryOwners(WorkKey.ofTable(TABLE_ID));
+    exchange.updatePlan(
+        ClusterStatus.newBuilder()
+            .setOwnerPlan(OwnerPlan.getDefaultInstance())
+            .putOwnerWeights(owners.getFirst(), 0.4)
+            .build());
+
+    for (String ownAddress : addresses) {
+      Ownership ownership = createOwnership(ownAddress);
+      assertThat(
+              requireNonNullElse(ownership.routeLoad(TABLE_ID, 1_000, MAX_GROUP_BYTES), ownAddress))
+          .isEqualTo(owners.getLast());
+      assertThat(requireNonNullElse(ownership.findDeltaOwner(TABLE_ID, 0), ownAddress))
+          .isEqualTo(owners.getFirst());
     }
   }
 
@@ -120,6 +142,7 @@ class RendezvousOwnershipTest {
                 .map(address -> CoordinatorStatus.newBuilder().setRpcAddress(address).build())
                 .toList(),
         address -> !unhealthyAddresses.contains(address),
-        STOPPED_CLOCK);
+        STOPPED_CLOCK,
+        exchange);
   }
 }

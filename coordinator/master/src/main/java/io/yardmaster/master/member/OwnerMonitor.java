@@ -46,6 +46,7 @@ public final class OwnerMonitor {
     if (hasPlan) {
       reply
           .setOwnerPlan(balancer.getPlan())
+          .putAllOwnerWeights(balancer.getReducedWeights())
           .setOwnedCores(balancer.getCores(status.getRpcAddress()));
     } else {
       initialPlan.offerPlan(status.getOwnerPlan());
@@ -75,7 +76,10 @@ public final class OwnerMonitor {
             masterContext.getSetting(CoordinatorSettings.RPC_ADDRESS),
             masterContext.nanoTime());
     if (!movedKeys.isEmpty()) {
-      logger.info("Replaced an owner of {}, to balance the coordinators", movedKeys);
+      logger.info(
+          "Replaced an owner of {}, to balance the coordinators; reducedWeights={}",
+          movedKeys,
+          balancer.getReducedWeights());
     }
   }
 }

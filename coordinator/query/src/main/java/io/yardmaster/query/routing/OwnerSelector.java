@@ -11,16 +11,20 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Chooses between the owners of a query by their unanswered queries, so that one which is paused,
- * slow or still building an entry gets few. Thread-safe.
+ * Chooses between the owners of a query by their unanswered queries and their weights, so that one
+ * which is paused, slow or still building an entry gets few. Thread-safe.
  */
 final class OwnerSelector {
   /**
    * An owner is busier than another if it has twice as many running queries, and this many more.
    */
   private static final int MIN_RUNNING_DIFFERENCE = 4;
+
+  /** An idle owner with a weight above two thirds keeps its callers, and so its entries. */
+  private static final double MIN_WEIGHTED_DIFFERENCE = 0.5;
 
   /** An owner that has answered nothing for this long does no work that a hedge would repeat. */
   private static final Duration SILENCE = Duration.ofMillis(200);
@@ -31,11 +35,14 @@ final class OwnerSelector {
 
   private final String ownAddress;
   private final EventLoop clock;
+  private final ToDoubleFunction<String> weights;
   private final Multiset<String> runningAddresses = ConcurrentHashMultiset.create();
   private final Map<String, Long> replyNanosByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_BURST * QUERIES_PER_HEDGE);
 
-  OwnerSelector(String ownAddress, EventLoop clock) {
+  /** {@code weights} returns that of an owner's address, which is 1 unless the owner is slow. */
+  OwnerSelector(String ownAddress, EventLoop clock, ToDoubleFunction<String> weights) {
+    this.weights = weights;
     this.ownAddress = ownAddress;
     this.clock = clock;
   }
@@ -87,8 +94,11 @@ final class OwnerSelector {
 
   private boolean isBusier(String address, String otherAddress, Route route) {
     Multiset<String> sameShape = route.getRunningAddresses();
-    int difference = sameShape.count(address) - sameShape.count(otherAddress);
-    return difference != 0
+    // The time until a further query would be answered, if the owners' speeds were their weights.
+    double difference =
+        (sameShape.count(address) + 1) / weights.applyAsDouble(address)
+            - (sameShape.count(otherAddress) + 1) / weights.applyAsDouble(otherAddress);
+    return Math.abs(difference) >= MIN_WEIGHTED_DIFFERENCE
         ? difference > 0
         : runningAddresses.count(address)
             >= 2 * runningAddresses.count(otherAddress) + MIN_RUNNING_DIFFERENCE;

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.OwnedQueryLimiter;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ownership.WorkKey;
@@ -29,11 +31,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs the queries that this coordinator owns, for its peers and for itself. Each has a thread of
- * its own, and passes admission under its user's name like any other. Thread-safe, and never
- * blocks.
+ * its own, and passes the {@link OwnedQueryLimiter} and then the usual admission under its user's
+ * name. Thread-safe, and never blocks.
  */
 final class QueryServer {
   static final RpcMethod<RunQueryRequest, RunQueryReply> RUN_QUERY =
@@ -57,7 +60,19 @@ final class QueryServer {
   /** {@link QueryResult#getComputeTime} omits the last, partial time slice. */
   private static final Duration UNCOUNTED_COMPUTE_TIME = Duration.ofMillis(2);
 
+  /**
+   * Once admitted, it decodes {@code plan}, and reads the newest image with the catalog of {@code
+   * image}.
+   */
+  record OwnedQuery(
+      WorkKey key,
+      long planShape,
+      Supplier<LogicalPlan> plan,
+      MetadataImage image,
+      QueryOptions options) {}
+
   private final ClusterContext cluster;
+  private final OwnedQueryLimiter limiter;
   private final Admission admission;
   private final QueryExecutor executor;
   private final Counter servedQueries;
@@ -66,7 +81,12 @@ final class QueryServer {
   private final Map<Long, CompletableFuture<Void>> cancellationsByQueryId =
       new ConcurrentHashMap<>();
 
-  QueryServer(ClusterContext cluster, Admission admission, QueryExecutor executor) {
+  QueryServer(
+      ClusterContext cluster,
+      Admission admission,
+      OwnedQueryLimiter limiter,
+      QueryExecutor executor) {
+    this.limiter = limiter;
     this.cluster = cluster;
     this.admission = admission;
     this.executor = executor;
@@ -78,14 +98,12 @@ final class QueryServer {
   }
 
   /** Runs a query of this coordinator, which {@link #CANCEL_QUERY} can end as well. */
-  CompletableFuture<OwnerReply> startQuery(
-      long queryId, WorkKey key, LogicalPlan plan, MetadataImage image, QueryOptions options) {
+  CompletableFuture<OwnerReply> startQuery(long queryId, OwnedQuery query) {
     return runCancellable(
         queryId,
         cancellation ->
             CompletableFuture.supplyAsync(
-                () -> runQuery(key, plan, image, options, cancellation),
-                Thread::startVirtualThread));
+                () -> admitQuery(query, cancellation), Thread::startVirtualThread));
   }
 
   private CompletableFuture<RunQueryReply> answerPeer(RunQueryRequest request) {
@@ -129,21 +147,46 @@ final class QueryServer {
                         ErrorCode.UNAVAILABLE,
                         "The catalog of journalIndex=%d is no longer retained"
                             .formatted(request.getJournalIndex())));
-    servedQueries.increment();
-    OwnerReply reply =
-        runQuery(
+    OwnedQuery query =
+        new OwnedQuery(
             new WorkKey(request.getTableId(), request.getQueryGroup()),
-            PlanCodec.decodePlan(request.getOperatorsList()),
+            request.getPlanShape(),
+            () -> PlanCodec.decodePlan(request.getOperatorsList()),
             image,
             new QueryOptions(
                 request.getUser(),
                 Duration.ofMillis(request.getTimeoutMillis()),
                 /* resultCacheEnabled= */ true,
-                request.getMemoryLimitBytes()),
-            cancellation);
-    return reply.encodeReply(
-        request.getNeedsProfile()
-            || admission.getClock().nanoTime() - startNanos >= MIN_PROFILED_DURATION.toNanos());
+                request.getMemoryLimitBytes()));
+    servedQueries.increment();
+    return admitQuery(query, cancellation)
+        .encodeReply(
+            request.getNeedsProfile()
+                || admission.getClock().nanoTime() - startNanos >= MIN_PROFILED_DURATION.toNanos());
+  }
+
+  private OwnerReply admitQuery(OwnedQuery query, CompletableFuture<Void> cancellation) {
+    QueryOptions options = query.options();
+    RequestControl control = new RequestControl(admission, options.user(), options.timeout());
+    var _ = cancellation.thenRun(control::cancel);
+    try {
+      return limiter.runQuery(
+          query.planShape(),
+          control,
+          () ->
+              runQuery(
+                  query.key(),
+                  query.plan().get(),
+                  cluster
+                      .metadata()
+                      .findImageWithCatalogOf(query.image().journalIndex())
+                      .orElse(query.image()),
+                  options.withTimeout(control.getRemainingTime()),
+                  control.getQueueTime(),
+                  cancellation));
+    } catch (YardmasterException e) {
+      return new OwnerReply.Failure(e);
+    }
   }
 
   private OwnerReply runQuery(
@@ -151,12 +194,13 @@ final class QueryServer {
       LogicalPlan plan,
       MetadataImage image,
       QueryOptions options,
+      Duration queueTime,
       CompletableFuture<Void> cancellation) {
     long startNanos = admission.getClock().nanoTime();
     QueryResult result = executor.execute(plan, image, options);
     var _ = cancellation.thenRun(result::cancel);
     try (result) {
-      return collectRows(result);
+      return collectRows(result, queueTime);
     } catch (RuntimeException e) {
       return new OwnerReply.Failure(YardmasterException.from(e));
     } finally {
@@ -167,7 +211,7 @@ final class QueryServer {
     }
   }
 
-  private OwnerReply collectRows(QueryResult result) {
+  private OwnerReply collectRows(QueryResult result, Duration queueTime) {
     Reservation memory = new Reservation(admission.getMemory(MemoryShare.QUERIES));
     try {
       List<Batch> batches = new ArrayList<>();
@@ -182,7 +226,10 @@ final class QueryServer {
         memory.growTo(byteCount);
       }
       return new OwnerReply.Rows(
-          batches, result.getQueueTime(), result.getScanReason(), result::describeExecution);
+          batches,
+          queueTime.plus(result.getQueueTime()),
+          result.getScanReason(),
+          result::describeExecution);
     } finally {
       memory.release();
     }

@@ -55,7 +55,11 @@ final class RoutedQuery implements QueryResult {
 
   /** A query, and how its execution may be observed. */
   record Request(
-      LogicalPlan plan, MetadataImage image, QueryOptions options, boolean needsProfile) {}
+      LogicalPlan plan,
+      long planShape,
+      MetadataImage image,
+      QueryOptions options,
+      boolean needsProfile) {}
 
   /** The future of {@code reply} fails if the owner has not answered. */
   private record Call(
@@ -223,7 +227,10 @@ final class RoutedQuery implements QueryResult {
         address.equals(services.ownAddress)
             ? services
                 .server
-                .startQuery(queryId, key, request.plan(), request.image(), options)
+                .startQuery(
+                    queryId,
+                    new QueryServer.OwnedQuery(
+                        key, request.planShape(), request::plan, request.image(), options))
                 .thenApply(Suppliers::ofInstance)
             : services
                 .cluster
@@ -253,12 +260,7 @@ final class RoutedQuery implements QueryResult {
   }
 
   private QueryOptions createOptions() {
-    QueryOptions options = request.options();
-    return new QueryOptions(
-        options.user(),
-        control.getRemainingTime().plus(TIMEOUT_MARGIN),
-        options.resultCacheEnabled(),
-        options.memoryLimitBytes());
+    return request.options().withTimeout(control.getRemainingTime().plus(TIMEOUT_MARGIN));
   }
 
   private RunQueryRequest encodeRequest(long queryId, QueryOptions options) {
@@ -270,6 +272,7 @@ final class RoutedQuery implements QueryResult {
         .setTimeoutMillis(options.timeout().toMillis())
         .setMemoryLimitBytes(options.memoryLimitBytes())
         .setNeedsProfile(request.needsProfile())
+        .setPlanShape(request.planShape())
         .setTableId(key.tableId())
         .setQueryGroup(key.queryGroup())
         .build();

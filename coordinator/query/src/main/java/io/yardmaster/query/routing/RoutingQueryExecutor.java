@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.graph.Traverser;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.SchedulingDelayMeter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ownership.WorkKey;
 import io.yardmaster.common.Setting;
@@ -51,9 +52,12 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
 
   public RoutingQueryExecutor(
-      ClusterContext cluster, Admission admission, DistributedQueryExecutor localExecutor) {
+      ClusterContext cluster,
+      Admission admission,
+      SchedulingDelayMeter delayMeter,
+      DistributedQueryExecutor localExecutor) {
     this.localExecutor = localExecutor;
-    services = new RoutingServices(cluster, admission, localExecutor);
+    services = new RoutingServices(cluster, admission, delayMeter, localExecutor);
     minRowCount = cluster.settings().get(MIN_ROW_COUNT);
   }
 
@@ -78,7 +82,10 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       WorkKey key = route.getKey();
       if (key != null) {
         return new RoutedQuery(
-            services, new RoutedQuery.Request(plan, image, options, needsProfile), key, route);
+            services,
+            new RoutedQuery.Request(plan, shape, image, options, needsProfile),
+            key,
+            route);
       }
     }
     return execute(plan, image, options);

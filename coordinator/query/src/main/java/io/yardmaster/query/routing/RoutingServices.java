@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.OwnedQueryLimiter;
+import io.yardmaster.admission.SchedulingDelayMeter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.query.QueryExecutor;
@@ -24,13 +26,27 @@ final class RoutingServices {
   final Counter failovers;
   final Counter oversizedResults;
 
-  RoutingServices(ClusterContext cluster, Admission admission, QueryExecutor localExecutor) {
+  RoutingServices(
+      ClusterContext cluster,
+      Admission admission,
+      SchedulingDelayMeter delayMeter,
+      QueryExecutor localExecutor) {
     this.cluster = cluster;
     this.admission = admission;
     this.localExecutor = localExecutor;
     ownAddress = cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
-    server = new QueryServer(cluster, admission, localExecutor);
-    selector = new OwnerSelector(ownAddress, admission.getClock());
+    server =
+        new QueryServer(
+            cluster,
+            admission,
+            new OwnedQueryLimiter(
+                cluster.settings(),
+                cluster.meterRegistry(),
+                admission.getClock(),
+                delayMeter::getDelayNanos,
+                Runtime.getRuntime().availableProcessors()),
+            localExecutor);
+    selector = new OwnerSelector(ownAddress, admission.getClock(), cluster.ownership()::getWeight);
     MeterRegistry registry = cluster.meterRegistry();
     ownAnswers = registry.timer(PREFIX + "answers", "owner", "self");
     peerAnswers = registry.timer(PREFIX + "answers", "owner", "peer");

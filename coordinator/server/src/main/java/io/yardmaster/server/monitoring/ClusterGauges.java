@@ -53,6 +53,12 @@ record ClusterGauges(ClusterContext cluster) {
         "Measured work of the tables and cached queries that this coordinator owns",
         () -> cluster.health().getStatus().getOwnedCores());
     addStatusGauge(
+        "lowest.owner.weight",
+        "Part of an equal share of the owners' work that the slowest coordinator gets",
+        () ->
+            cluster.health().getStatus().getOwnerWeightsMap().values().stream()
+                .reduce(1.0, Math::min));
+    addStatusGauge(
         "owner.assignments",
         "Tables and groups of queries whose owners the master has assigned",
         () -> cluster.health().getStatus().getOwnerPlan().getAssignmentsCount());

@@ -1,0 +1,104 @@
+package io.yardmaster.admission;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Admits the cached queries that this coordinator owns, which the connections of all coordinators
+ * can send at once. A query waits here before it reads the cache, so it retains no state or delta,
+ * and later reads a version that other queries need too. Thread-safe. See
+ * journal/slow-coordinators.md.
+ */
+public final class OwnedQueryLimiter {
+  /** Each running query of a lagging entry can retain one more version of that entry. */
+  static final int MAX_RUNNING_PER_SHAPE = 16;
+
+  static final int MAX_LIMIT = 1_024;
+  private static final int MAX_SHAPE_COUNT = 10_000;
+
+  /** Above this scheduling delay, queries take the CPU time that loads are waiting for. */
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
+
+  /** A query that takes longer mostly waits for a build or a node, and must not block hits. */
+  static final Duration MAX_HOLD_DURATION = Duration.ofMillis(250);
+
+  private final EventLoop clock;
+  private final LongSupplier schedulingDelayNanos;
+  private final int minLimit;
+  private final AdmissionQueue queue;
+  private final LoadingCache<Long, AdmissionQueue> queuesByShape;
+
+  /** Call once: the limiter registers its metrics. */
+  public OwnedQueryLimiter(
+      Settings settings,
+      MeterRegistry registry,
+      EventLoop clock,
+      LongSupplier schedulingDelayNanos,
+      int coreCount) {
+    this.clock = clock;
+    this.schedulingDelayNanos = schedulingDelayNanos;
+    minLimit = Math.min(MAX_LIMIT, 2 * coreCount);
+    // The queries of a shape wait for its first build, which takes as long as a large query.
+    AdmissionQueue.Limits limits = Admission.readLimits(ResourceGroup.LARGE_QUERIES, settings);
+    queue =
+        new AdmissionQueue(
+            new Budget("owned_queries", "concurrency", MAX_LIMIT, registry), limits, clock);
+    queuesByShape =
+        CacheBuilder.newBuilder()
+            .maximumSize(MAX_SHAPE_COUNT)
+            .build(
+                CacheLoader.from(
+                    () ->
+                        new AdmissionQueue(
+                            Budget.createWithoutGauges(
+                                "owned_query_shapes",
+                                "concurrency",
+                                MAX_RUNNING_PER_SHAPE,
+                                registry),
+                            limits,
+                            clock)));
+    clock.schedule(ADJUSTMENT_INTERVAL, this::adjustLimit);
+  }
+
+  /**
+   * Blocks until a query of {@code planShape} may start, and returns the result of {@code query}.
+   *
+   * @throws RejectedException if the user's queries have a backlog that is too long
+   */
+  public <T> T runQuery(long planShape, RequestControl control, Supplier<T> query) {
+    try (Permit _ = awaitPermit(queuesByShape.getUnchecked(planShape), control);
+        Permit permit = awaitPermit(queue, control)) {
+      EventLoop.Cancellable timer = clock.schedule(MAX_HOLD_DURATION, permit::close);
+      try {
+        return query.get();
+      } finally {
+        timer.cancel();
+      }
+    }
+  }
+
+  private static Permit awaitPermit(AdmissionQueue source, RequestControl control) {
+    return control.awaitPermit(
+        source.requestPermit(control.getUser(), 1, control.getRemainingTime().toNanos()));
+  }
+
+  private void adjustLimit() {
+    clock.schedule(ADJUSTMENT_INTERVAL, this::adjustLimit);
+    Budget budget = queue.getBudget();
+    long limit = budget.getLimit();
+    long newLimit =
+        schedulingDelayNanos.getAsLong() > TARGET_DELAY_NANOS
+            ? Math.min(limit, 2 * budget.getUsedAmount()) * 3 / 4
+            : limit + 1 + limit / 8;
+    queue.setLimit(Math.clamp(newLimit, minLimit, MAX_LIMIT));
+  }
+}
