@@ -121,3 +121,7 @@ With a zone for each rack, 60 MB/s and 120 queries a second from one driver. The
 | They return after 45 s | 330 | 626, 85 |
 
 No request failed. These stalls meet G28 at a third of its nodes, but at a sixteenth of the target's bytes.
+
+## Fourth run: the target's size
+
+**Question.** On 1,008 nodes in three zones with 1,000,000 tablets and 12 coordinators, which share of G26 holds, and which limit appears only at that size?
