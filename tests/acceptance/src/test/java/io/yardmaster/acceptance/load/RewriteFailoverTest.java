@@ -131,6 +131,15 @@ class RewriteFailoverTest {
                           .getFirst()
                           .get("size"))
                   > 30_000_000);
+      // The table's size comes with the nodes' reports, and their disk usage with the heartbeats.
+      // Each node stores 36 MB, so its usage stays above this value at any stage of compaction.
+      Polling.requireWithin(
+          Duration.ofMinutes(2),
+          "the disk usage of every node",
+          () ->
+              testCluster.getClient(0).executeSql("SHOW BACKENDS").stream()
+                  .map(backend -> backend.get("UsedPct").replace("%", "").strip())
+                  .allMatch(usedPercent -> Double.parseDouble(usedPercent) > 33));
 
       assertThatThrownBy(
               () -> database.executeSql("ALTER TABLE $db.t DISTRIBUTED BY HASH (id) BUCKETS 9"))
