@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -88,11 +89,19 @@ final class FakeNode {
     if (request.getEpoch() > epoch) {
       return reply.setStatus(Status.FUTURE_EPOCH).setEpoch(epoch).build();
     }
-    WriteRowsRequest write = request.getWriteRows();
+    WriteRowsRequest write = reparseWrite(request.getWriteRows());
     writeListener.accept(write);
     WriteRowsReply.Builder results = WriteRowsReply.newBuilder();
     write.getItemsList().forEach(item -> results.addResults(writeItem(write.getTxnId(), item)));
     return reply.setWriteRows(results).build();
+  }
+
+  private static WriteRowsRequest reparseWrite(WriteRowsRequest write) {
+    try {
+      return WriteRowsRequest.parseFrom(write.toByteString());
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   void finishTransaction(long txnId, boolean committed) {

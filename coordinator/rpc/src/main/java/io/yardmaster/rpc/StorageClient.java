@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 public interface StorageClient {
   /**
    * Sends {@code request} once, without retries. Calls that one thread makes on one address and
-   * traffic class are sent in order.
+   * traffic class are sent in order. The items of a write may hold their batches as unknown fields,
+   * so only the serialized request is authoritative.
    *
    * @return the node's reply, whatever its status; or an {@link RpcException} if none arrived. The
    *     future may complete on an I/O thread, so dependent actions must be short and never block.

@@ -16,15 +16,17 @@ import java.util.List;
 final class BatchSplitter {
   private BatchSplitter() {}
 
+  static boolean needsSplit(EncodedBatch batch, int maxBytes) {
+    return countParts(batch.bytes().size(), batch.rowCount(), maxBytes) > 1;
+  }
+
   /**
    * Returns the rows of {@code batch} in order, in parts of one row or at most {@code maxBytes}.
    */
   static List<ColumnBatch> splitBatch(ColumnBatch batch, int maxBytes) {
     int rowCount = batch.getRowCount();
     int partCount =
-        Math.max(
-            Math.ceilDiv(batch.getSerializedSize(), maxBytes),
-            Math.ceilDiv(rowCount, BatchCodec.MAX_ROW_COUNT));
+countParts(batch.getSerializedSize(), rowCount, maxBytes);
     if (partCount <= 1 || rowCount <= 1) {
       return List.of(batch);
     }
@@ -40,6 +42,11 @@ final class BatchSplitter {
       parts.addAll(splitBatch(part.build(), maxBytes));
     }
     return parts;
+  }
+
+  private static int countParts(int byteCount, int rowCount, int maxBytes) {
+    return Math.max(
+        Math.ceilDiv(byteCount, maxBytes), Math.ceilDiv(rowCount, BatchCodec.MAX_ROW_COUNT));
   }
 
   private static ColumnVector.Builder sliceColumn(

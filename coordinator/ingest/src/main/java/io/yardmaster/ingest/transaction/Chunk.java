@@ -27,9 +27,6 @@ public sealed interface Chunk {
   /** Returns whether the chunk has content for a tablet of one of its partitions. */
   boolean hasContent(long partitionId, int bucket);
 
-  /** Sets the item's content for one tablet, if the chunk has any. */
-  void setContent(long partitionId, int bucket, WriteItem.Builder item);
-
   /**
    * A delete predicate, which is its transaction's only chunk.
    *
@@ -55,11 +52,9 @@ public sealed interface Chunk {
       return new WriteEffects(Map.of(), /* deletesRows= */ true, tabletsByPartitionId);
     }
 
-    @Override
-    public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
-      if (hasContent(partitionId, bucket)) {
-        item.setDeletePredicate(getTablets(partitionId).predicates().get(bucket));
-      }
+    /** Requires {@link #hasContent}. */
+    DeletePredicate getTabletPredicate(long partitionId, int bucket) {
+      return getTablets(partitionId).predicates().get(bucket);
     }
 
     @Override
@@ -75,7 +70,7 @@ public sealed interface Chunk {
   /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
   record Rows(
       Map<Long, PagedBatch> sourceBatches,
-      Map<Long, @Nullable ColumnBatch[]> batches,
+      Map<Long, @Nullable EncodedBatch[]> batches,
       WriteEffects effects,
       IndexWrites indexWrites)
       implements Chunk {
@@ -84,7 +79,7 @@ public sealed interface Chunk {
     /** Creates a chunk that maintains no index. */
     Rows(
         Map<Long, PagedBatch> sourceBatches,
-        Map<Long, @Nullable ColumnBatch[]> batches,
+        Map<Long, @Nullable EncodedBatch[]> batches,
         WriteEffects effects) {
       this(sourceBatches, batches, effects, IndexWrites.NONE);
     }
@@ -104,18 +99,18 @@ public sealed interface Chunk {
           IndexWrites.ofRows(schema, rows, image));
     }
 
-    static Map<Long, @Nullable ColumnBatch[]> encodeBuckets(
+    static Map<Long, @Nullable EncodedBatch[]> encodeBuckets(
         WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
       List<Integer> keyIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
-      Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
+      Map<Long, @Nullable EncodedBatch[]> batches = new TreeMap<>();
       rows.partitions()
           .forEach(
               (partitionId, pages) -> {
                 int bucketCount =
                     PartitionGuard.getLivePartition(image, partitionId).layout().getBucketCount();
-                @Nullable ColumnBatch[] encoded;
+                @Nullable EncodedBatch[] encoded;
                 if (keyIndexes.isEmpty()) {
-                  encoded = new ColumnBatch[bucketCount];
+                  encoded = new EncodedBatch[bucketCount];
                   encoded[Math.floorMod(sequenceNumber, bucketCount)] =
                       BucketEncoder.encodeBatch(pages);
                 } else {
@@ -159,21 +154,13 @@ public sealed interface Chunk {
     }
 
     @Override
-    public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
-      ColumnBatch batch = findBatch(partitionId, bucket);
-      if (batch != null) {
-        item.setBatch(batch);
-      }
-    }
-
-    @Override
     public boolean hasContent(long partitionId, int bucket) {
       return findBatch(partitionId, bucket) != null;
     }
 
-    private @Nullable ColumnBatch findBatch(long partitionId, int bucket) {
+    @Nullable EncodedBatch findBatch(long partitionId, int bucket) {
       IndexWrites.SegmentWrite segment = indexWrites.segments().get(partitionId);
-      @Nullable ColumnBatch[] encoded =
+      @Nullable EncodedBatch[] encoded =
           segment == null ? batches.get(partitionId) : segment.batches();
       return encoded == null ? null : encoded[bucket];
     }

@@ -65,8 +65,8 @@ public record CommitLogWriter(TransactionContext context) {
           .ifPresent(base -> precommitIdsByBaseId.put(base.id(), label.getPrecommitTxnId()));
     }
     for (long baseId : precommitIdsByBaseId.keySet()) {
-      @Nullable ColumnBatch[] batches = {
-        CommitLogFormat.encodeEntries(precommitIdsByBaseId.get(baseId), txnId)
+      @Nullable EncodedBatch[] batches = {
+        EncodedBatch.serializeMessage(CommitLogFormat.encodeEntries(precommitIdsByBaseId.get(baseId), txnId))
       };
       IndexWrites.SegmentWrite write =
           new IndexWrites.SegmentWrite(CommitLogs.STORAGE_TABLE_ID, Set.of(baseId), batches);

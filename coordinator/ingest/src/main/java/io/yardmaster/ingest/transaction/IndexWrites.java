@@ -37,11 +37,11 @@ public record IndexWrites(Set<Long> maintainedIds, Map<Long, SegmentWrite> segme
 
   /** Encoded entries by bucket, for the rows in {@code basePartitionIds}. */
   record SegmentWrite(
-      long companionId, Set<Long> basePartitionIds, @Nullable ColumnBatch[] batches) {
+      long companionId, Set<Long> basePartitionIds, @Nullable EncodedBatch[] batches) {
     long countBytes() {
       long byteCount = 0;
-      for (ColumnBatch batch : batches) {
-        byteCount += batch == null ? 0 : batch.getSerializedSize();
+      for (EncodedBatch batch : batches) {
+        byteCount += batch == null ? 0 : batch.bytes().size();
       }
       return byteCount;
     }

@@ -55,8 +55,8 @@ public final class PrecommitRedoLogWriter {
 
   /** Returns {@code rows} as a write to the redo log with {@code partitionId}. */
   public static Chunk createChunk(long partitionId, List<Segment> rows) {
-    @Nullable ColumnBatch[] batches = {PrecommitRedoLogFormat.encodeSegments(rows)};
-    Map<Long, @Nullable ColumnBatch[]> batchesByPartitionId = new HashMap<>();
+    @Nullable EncodedBatch[] batches = {EncodedBatch.serializeMessage(PrecommitRedoLogFormat.encodeSegments(rows))};
+    Map<Long, @Nullable EncodedBatch[]> batchesByPartitionId = new HashMap<>();
     batchesByPartitionId.put(partitionId, batches);
     return new Chunk.Rows(Map.of(), batchesByPartitionId, WriteEffects.NONE);
   }

@@ -37,16 +37,16 @@ record RewriteLogAppender(TransactionContext context, WriteSchema schema, long t
   }
 
   /** The records share the bytes of {@code batchesByBucket}. */
-  private List<RewriteLogRecord> encodeRows(@Nullable ColumnBatch[] batchesByBucket) {
+  private List<RewriteLogRecord> encodeRows(@Nullable EncodedBatch[] batchesByBucket) {
     List<RewriteLogRecord> records = new ArrayList<>();
     RewriteLogRecord.Builder record = createRecord();
     long recordBytes = 0;
     for (int bucket = 0; bucket < batchesByBucket.length; bucket++) {
-      ColumnBatch batch = batchesByBucket[bucket];
+      EncodedBatch batch = batchesByBucket[bucket];
       if (batch == null) {
         continue;
       }
-      for (ColumnBatch part : BatchSplitter.splitBatch(batch, MAX_RECORD_BYTES)) {
+      for (ColumnBatch part : BatchSplitter.splitBatch(batch.parseMessage(), MAX_RECORD_BYTES)) {
         if (recordBytes >= MAX_RECORD_BYTES) {
           records.add(record.build());
           record = createRecord();

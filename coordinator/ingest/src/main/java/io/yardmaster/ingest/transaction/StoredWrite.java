@@ -67,7 +67,7 @@ final class StoredWrite {
     if (markerValues.isEmpty() || !(chunk instanceof Chunk.Rows rows)) {
       return chunk;
     }
-    Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
+    Map<Long, @Nullable EncodedBatch[]> batches = new TreeMap<>();
     rows.batches().forEach((partitionId, buckets) -> batches.put(partitionId, addMarkers(buckets)));
     return new Chunk.Rows(rows.sourceBatches(), batches, rows.effects(), rows.indexWrites());
   }
@@ -79,19 +79,19 @@ final class StoredWrite {
     }
   }
 
-  private @Nullable ColumnBatch[] addMarkers(@Nullable ColumnBatch[] buckets) {
-    @Nullable ColumnBatch[] marked = new ColumnBatch[buckets.length];
+  private @Nullable EncodedBatch[] addMarkers(@Nullable EncodedBatch[] buckets) {
+    @Nullable EncodedBatch[] marked = new EncodedBatch[buckets.length];
     for (int bucket = 0; bucket < buckets.length; bucket++) {
-      ColumnBatch batch = buckets[bucket];
+      EncodedBatch batch = buckets[bucket];
       if (batch != null) {
-        ColumnBatch.Builder builder = batch.toBuilder();
+        ColumnBatch.Builder builder = ColumnBatch.newBuilder();
         for (byte generation : markerValues) {
-          byte[] values = new byte[batch.getRowCount()];
+          byte[] values = new byte[batch.rowCount()];
           Arrays.fill(values, generation);
           builder.addColumns(
               ColumnVector.newBuilder().setValues(UnsafeByteOperations.unsafeWrap(values)));
         }
-        marked[bucket] = builder.build();
+        marked[bucket] = batch.appendColumns(builder.build());
       }
     }
     return marked;

@@ -148,22 +148,32 @@ final class TabletWrite {
    * @param required whether to return an item even if {@code chunk} has no content for the tablet
    */
   List<WriteItem> createItems(Chunk chunk, boolean required, boolean last) {
-    WriteItem.Builder item = WriteItem.newBuilder();
-    chunk.setContent(partitionId, bucket, item);
-    if (!item.hasBatch()) {
+    EncodedBatch batch =
+        chunk instanceof Chunk.Rows rows ? rows.findBatch(partitionId, bucket) : null;
+    if (batch == null) {
+      WriteItem.Builder item = WriteItem.newBuilder();
+      if (chunk instanceof Chunk.Deletion deletion && deletion.hasContent(partitionId, bucket)) {
+        item.setDeletePredicate(deletion.getTabletPredicate(partitionId, bucket));
+      }
       return required ? List.of(finishItem(item, last)) : List.of();
     }
-    List<ColumnBatch> batches =
-        BatchSplitter.splitBatch(item.getBatch(), NodeWriter.MAX_REQUEST_BYTES);
-    List<WriteItem> items = new ArrayList<>(batches.size());
-    for (ColumnBatch batch : batches) {
-      items.add(finishItem(item.setBatch(batch), last && items.size() == batches.size() - 1));
+    if (!BatchSplitter.needsSplit(batch, NodeWriter.MAX_REQUEST_BYTES)) {
+      rowCount += batch.rowCount();
+      return List.of(finishItem(batch.createItem(), last));
+    }
+    List<ColumnBatch> parts =
+        BatchSplitter.splitBatch(batch.parseMessage(), NodeWriter.MAX_REQUEST_BYTES);
+    List<WriteItem> items = new ArrayList<>(parts.size());
+    for (ColumnBatch part : parts) {
+      rowCount += part.getRowCount();
+      items.add(
+          finishItem(
+              WriteItem.newBuilder().setBatch(part), last && items.size() == parts.size() - 1));
     }
     return items;
   }
 
   private WriteItem finishItem(WriteItem.Builder item, boolean last) {
-    rowCount += item.getBatch().getRowCount();
     return item.setTabletId(layout.getTabletId(bucket))
         .setSequence(itemCount++)
         .setLast(last)

@@ -65,7 +65,7 @@ class BucketEncoderTest {
     int bucketCount = random.nextInt(1, 70);
 
     PartitionedRows rows = PartitionedRows.concatenate(SCHEMA, loads);
-    ColumnBatch[] encoded =
+    EncodedBatch[] encoded =
         BucketEncoder.encodeBuckets(rows.partitions().get(PARTITION_ID), keyIndexes, bucketCount);
 
     int[] buckets = BucketHash.getBuckets(expected.selectColumns(keyIndexes), bucketCount);
@@ -73,7 +73,7 @@ class BucketEncoderTest {
       int expectedBucket = bucket;
       Batch bucketRows = expected.retainRows(row -> buckets[row] == expectedBucket);
       assertThat(encoded[bucket])
-          .isEqualTo(bucketRows.getRowCount() == 0 ? null : BatchCodec.encode(bucketRows));
+          .isEqualTo(bucketRows.getRowCount() == 0 ? null : EncodedBatch.serializeMessage(BatchCodec.encode(bucketRows)));
     }
     assertThat(rows.encodeBatches().get(PARTITION_ID))
         .isEqualTo(BatchCodec.encode(expected))

@@ -2,6 +2,7 @@ package io.yardmaster.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.Reply;
@@ -40,7 +41,16 @@ public final class VirtualTransport implements StorageClient, PeerClient, PeerSe
   public CompletableFuture<Reply> call(
       String address, TrafficClass trafficClass, Request request, Duration timeout) {
     scheduler.incrementCounter("node call: " + request.getBodyCase());
-    return cluster.callNode(host, address, request, timeout);
+    return cluster.callNode(host, address, reparseWrite(request), timeout);
+  }
+
+  /** Returns {@code request} as a node would parse it. */
+  private static Request reparseWrite(Request request) {
+    try {
+      return request.hasWriteRows() ? Request.parseFrom(request.toByteString()) : request;
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Override
