@@ -1,9 +1,9 @@
 package io.yardmaster.ingest;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;

@@ -25,8 +25,7 @@ final class BatchSplitter {
    */
   static List<ColumnBatch> splitBatch(ColumnBatch batch, int maxBytes) {
     int rowCount = batch.getRowCount();
-    int partCount =
-countParts(batch.getSerializedSize(), rowCount, maxBytes);
+    int partCount = countParts(batch.getSerializedSize(), rowCount, maxBytes);
     if (partCount <= 1 || rowCount <= 1) {
       return List.of(batch);
     }

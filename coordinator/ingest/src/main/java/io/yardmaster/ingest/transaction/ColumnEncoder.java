@@ -1,7 +1,5 @@
 package io.yardmaster.ingest.transaction;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.LittleEndian;
@@ -10,6 +8,8 @@ import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ColumnVector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -220,7 +220,10 @@ final class ColumnEncoder {
     for (int row = 0; row < outputs.length; row++) {
       int output = outputs[row];
       LittleEndian.write(
-          buffers[output], valueStarts[output] + outputRows[row] * slotWidth, slotWidth, slots[row]);
+          buffers[output],
+          valueStarts[output] + outputRows[row] * slotWidth,
+          slotWidth,
+          slots[row]);
     }
   }
 

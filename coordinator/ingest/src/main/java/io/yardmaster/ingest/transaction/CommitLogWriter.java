@@ -15,7 +15,6 @@ import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.protocol.ColumnBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -66,7 +65,8 @@ public record CommitLogWriter(TransactionContext context) {
     }
     for (long baseId : precommitIdsByBaseId.keySet()) {
       @Nullable EncodedBatch[] batches = {
-        EncodedBatch.serializeMessage(CommitLogFormat.encodeEntries(precommitIdsByBaseId.get(baseId), txnId))
+        EncodedBatch.serializeMessage(
+            CommitLogFormat.encodeEntries(precommitIdsByBaseId.get(baseId), txnId))
       };
       IndexWrites.SegmentWrite write =
           new IndexWrites.SegmentWrite(CommitLogs.STORAGE_TABLE_ID, Set.of(baseId), batches);

@@ -3,12 +3,10 @@ package io.yardmaster.ingest.transaction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnknownFieldSet;
-import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /**
  * A serialized {@link ColumnBatch}. Sending it to a replica is one copy, whereas serializing the

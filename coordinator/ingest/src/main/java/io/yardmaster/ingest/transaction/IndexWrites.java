@@ -9,7 +9,6 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Companion;
-import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import java.util.HashSet;
 import java.util.List;

@@ -105,7 +105,8 @@ public record PartitionedRows(SortedMap<Long, PagedBatch> partitions, long byteC
 
   /** Returns the argument of {@link #decode}. */
   public Map<Long, ColumnBatch> encodeBatches() {
-    return new TreeMap<>(Maps.transformValues(partitions, rows -> BucketEncoder.encodeBatch(rows).parseMessage()));
+    return new TreeMap<>(
+        Maps.transformValues(partitions, rows -> BucketEncoder.encodeBatch(rows).parseMessage()));
   }
 
   public long getRowCount() {

@@ -10,7 +10,6 @@ import io.yardmaster.metadata.PrecommitRedoLogFormat;
 import io.yardmaster.metadata.PrecommitRedoLogFormat.Segment;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
 import java.util.ArrayDeque;
@@ -55,7 +54,9 @@ public final class PrecommitRedoLogWriter {
 
   /** Returns {@code rows} as a write to the redo log with {@code partitionId}. */
   public static Chunk createChunk(long partitionId, List<Segment> rows) {
-    @Nullable EncodedBatch[] batches = {EncodedBatch.serializeMessage(PrecommitRedoLogFormat.encodeSegments(rows))};
+    @Nullable EncodedBatch[] batches = {
+      EncodedBatch.serializeMessage(PrecommitRedoLogFormat.encodeSegments(rows))
+    };
     Map<Long, @Nullable EncodedBatch[]> batchesByPartitionId = new HashMap<>();
     batchesByPartitionId.put(partitionId, batches);
     return new Chunk.Rows(Map.of(), batchesByPartitionId, WriteEffects.NONE);

@@ -17,7 +17,9 @@ final class WireFields {
     return 1 + CodedOutputStream.computeUInt32SizeNoTag(value);
   }
 
-  /** Returns the size of a field with {@code length} bytes of content, which is omitted if empty. */
+  /**
+   * Returns the size of a field with {@code length} bytes of content, which is omitted if empty.
+   */
   static int computeFieldSize(int length) {
     return length == 0 ? 0 : computePrefixSize(length) + length;
   }

@@ -8,7 +8,6 @@ import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -73,7 +72,10 @@ class BucketEncoderTest {
       int expectedBucket = bucket;
       Batch bucketRows = expected.retainRows(row -> buckets[row] == expectedBucket);
       assertThat(encoded[bucket])
-          .isEqualTo(bucketRows.getRowCount() == 0 ? null : EncodedBatch.serializeMessage(BatchCodec.encode(bucketRows)));
+          .isEqualTo(
+              bucketRows.getRowCount() == 0
+                  ? null
+                  : EncodedBatch.serializeMessage(BatchCodec.encode(bucketRows)));
     }
     assertThat(rows.encodeBatches().get(PARTITION_ID))
         .isEqualTo(BatchCodec.encode(expected))

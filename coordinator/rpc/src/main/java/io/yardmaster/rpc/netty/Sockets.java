@@ -8,7 +8,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -23,6 +22,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -105,9 +105,11 @@ public final class Sockets {
 
   /** Adds the frame decoder to {@code pipeline}, or changes its limit. */
   static void setMaxFrameBytes(ChannelPipeline pipeline, int maxFrameBytes) {
-    ChannelHandler decoder =
+    ByteToMessageDecoder decoder =
         new LengthFieldBasedFrameDecoder(
             Integer.BYTES + maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES);
+    // Merging would copy a large frame whenever its buffer grows, and again to parse it.
+    decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
     if (pipeline.get(FRAME_DECODER_NAME) == null) {
       pipeline.addFirst(FRAME_DECODER_NAME, decoder);
     } else {
@@ -115,24 +117,36 @@ public final class Sockets {
     }
   }
 
-  /** Returns a buffer that holds the length prefix and has room for exactly {@code bodyBytes}. */
+  /** Returns a buffer that holds the length prefix, and has room for a small frame's body. */
   static ByteBuf allocateFrame(ByteBufAllocator allocator, int bodyBytes) {
-    return allocator.ioBuffer(Integer.BYTES + bodyBytes).writeInt(bodyBytes);
+    return allocator
+        .ioBuffer(Math.min(Integer.BYTES + bodyBytes, FrameOutput.MAX_BUFFER_BYTES))
+        .writeInt(bodyBytes);
   }
 
-  /** Serializes straight into {@code frame}, which must have room, and returns it. */
+  /** Serializes straight into {@code frame} and any further buffers, and returns all of them. */
   static ByteBuf appendMessage(ByteBuf frame, MessageLite message) {
     int messageBytes = message.getSerializedSize();
-    CodedOutputStream output =
-        CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), messageBytes));
+    ByteBuf wholeFrame = frame;
     try {
-      message.writeTo(output);
-      output.flush();
+      if (messageBytes <= frame.writableBytes()) {
+        CodedOutputStream output =
+            CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), messageBytes));
+        message.writeTo(output);
+        output.flush();
+        return frame.writerIndex(frame.writerIndex() + messageBytes);
+      }
+      FrameOutput output = new FrameOutput(frame);
+      try {
+        message.writeTo(output);
+      } finally {
+        wholeFrame = output.finishFrame();
+      }
+      return wholeFrame;
     } catch (IOException e) {
-      frame.release();
+      wholeFrame.release();
       throw new UncheckedIOException(e);
     }
-    return frame.writerIndex(frame.writerIndex() + messageBytes);
   }
 
   /** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
