@@ -1,6 +1,8 @@
 package io.yardmaster.cluster.ownership;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Ordering;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OwnerPlan;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,11 @@ public final class OwnerBalancer {
 
   private static final int MAX_ASSIGNMENT_COUNT = 512;
 
-  /** The master's own work, in relation to the mean work of an owner. */
-  private static final double MASTER_SHARE = 0.2;
+  /** The master's own work for each coordinator beyond two, in relation to an owner's mean work. */
+  private static final double MASTER_SHARE_PER_COORDINATOR = 0.2;
+
+  /** Stands for the weight 0 in divisions. */
+  private static final double MIN_SHARE = 0.001;
 
   // A coordinator is overloaded if it exceeds the mean by both of these, in consecutive rounds.
   private static final double MIN_EXCESS_CORES = 0.1;
@@ -62,7 +68,7 @@ public final class OwnerBalancer {
 
   private final Map<WorkKey, Double> coresByKey = new TreeMap<>();
   private final Map<WorkKey, List<String>> assignments = new TreeMap<>();
-  private final OwnerRanking ranking = new OwnerRanking(assignments);
+  private OwnerRanking ranking = new OwnerRanking(assignments, Set.of());
   private final Map<WorkKey, Long> nextMoveNanosByKey = new HashMap<>();
   private final OwnerWeights weights = new OwnerWeights();
   private OwnerPlan plan = OwnerPlan.getDefaultInstance();
@@ -72,7 +78,9 @@ public final class OwnerBalancer {
   private double[] shares = {};
 
   private long lastRoundNanos;
-  private int overloadedRoundCount;
+
+  /** Has each address once for each consecutive round in which it has been overloaded. */
+  private final Multiset<String> overloadedRounds = HashMultiset.create();
 
   public OwnerBalancer(long nowNanos) {
     lastRoundNanos = nowNanos;
@@ -124,23 +132,32 @@ public final class OwnerBalancer {
     Collection<TableWork> tables = groupByTable();
     List<TableWork> busyTables =
         tables.stream().filter(table -> table.sumCores() >= MIN_ASSIGNED_CORES).toList();
+    double totalCores = tables.stream().mapToDouble(TableWork::sumCores).sum();
+    weights.updateWeights(
+        liveCoordinators,
+        masterAddress,
+        /* hasWork= */ totalCores / addresses.size() >= MIN_EXCESS_CORES);
+    ranking = ranking.withWeights(weights.getReducedWeights());
     assignCurrentOwners(busyTables, addresses);
     double[] cores = new double[addresses.size()];
     tables.forEach(table -> addCores(cores, table.divideCores(ranking, addresses), 1));
-    if (addresses.contains(masterAddress)) {
-      cores[addresses.indexOf(masterAddress)] += MASTER_SHARE * computeMean(cores);
+    if (addresses.contains(masterAddress) && !isSlow(masterAddress)) {
+      cores[addresses.indexOf(masterAddress)] +=
+          MASTER_SHARE_PER_COORDINATOR * Math.max(1, addresses.size() - 2) * computeMean(cores);
     }
-    weights.updateWeights(liveCoordinators, /* hasWork= */ computeMean(cores) >= MIN_EXCESS_CORES);
-    shares = addresses.stream().mapToDouble(weights::getWeight).toArray();
+    shares =
+        addresses.stream()
+            .mapToDouble(address -> Math.max(MIN_SHARE, weights.getWeight(address)))
+            .toArray();
     double meanWeight = computeMean(shares);
     Arrays.setAll(shares, index -> shares[index] / meanWeight);
-    boolean isAnyOverloaded =
-        IntStream.range(0, cores.length).anyMatch(index -> isOverloaded(cores, index));
-    overloadedRoundCount = isAnyOverloaded ? overloadedRoundCount + 1 : 0;
-    List<WorkKey> movedKeys =
-        overloadedRoundCount >= MIN_OVERLOADED_ROUND_COUNT
-            ? moveKeys(busyTables, addresses, cores)
-            : List.of();
+    List<String> overloadedAddresses =
+        addresses.stream()
+            .filter(address -> isOverloaded(cores, addresses.indexOf(address)))
+            .toList();
+    overloadedRounds.retainAll(overloadedAddresses);
+    overloadedRounds.addAll(overloadedAddresses);
+    List<WorkKey> movedKeys = moveKeys(busyTables, addresses, cores);
     coresByAddress = Maps.toMap(addresses, address -> cores[addresses.indexOf(address)]);
     plan = ranking.encodePlan();
     return movedKeys;
@@ -181,6 +198,9 @@ public final class OwnerBalancer {
   private List<WorkKey> moveKeys(List<TableWork> tables, List<String> addresses, double[] cores) {
     List<WorkKey> movedKeys = new ArrayList<>();
     for (int source = 0; source < cores.length; source++) {
+      if (overloadedRounds.count(addresses.get(source)) < MIN_OVERLOADED_ROUND_COUNT) {
+        continue;
+      }
       boolean isSlow = isSlow(addresses.get(source));
       int maxMoveCount = isSlow ? MAX_MOVES_FROM_SLOW_OWNER : 1;
       for (int count = 0; count < maxMoveCount && isOverloaded(cores, source); count++) {
@@ -238,7 +258,8 @@ public final class OwnerBalancer {
     String remaining = owners.get(1 - owners.indexOf(source));
     List<List<String>> alternatives = new ArrayList<>();
     for (String target : addresses) {
-      if (!target.equals(remaining)) {
+      // Two coordinators can only exchange their order.
+      if (!target.equals(remaining) && (!isSlow(target) || addresses.size() == 2)) {
         alternatives.add(List.of(remaining, target));
         if (key.isTable()) {
           alternatives.add(List.of(target, remaining));
@@ -272,11 +293,12 @@ public final class OwnerBalancer {
 
   private boolean isOverloaded(double[] cores, int index) {
     double targetCores = shares[index] * computeMean(cores);
-    return cores[index] - targetCores > Math.max(MIN_EXCESS_CORES, MIN_EXCESS_SHARE * targetCores);
+    return cores[index] - targetCores
+        > Math.max(MIN_EXCESS_CORES * Math.min(1, shares[index]), MIN_EXCESS_SHARE * targetCores);
   }
 
   private boolean isSlow(String address) {
-    return weights.getWeight(address) < OwnerWeights.SLOW_WEIGHT;
+    return ranking.avoidedAddresses().contains(address);
   }
 
   private static void addCores(double[] sums, double[] cores, int sign) {

@@ -7,6 +7,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OwnerPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public final class OwnerExchange {
   private static final int MAX_KEY_COUNT = 4_096;
 
   private final Map<WorkKey, Long> cpuNanosByKey = new ConcurrentHashMap<>();
-  private volatile OwnerRanking ranking = new OwnerRanking(Map.of());
+  private volatile OwnerRanking ranking = new OwnerRanking(Map.of(), Set.of());
   private volatile OwnerPlan plan = OwnerPlan.getDefaultInstance();
   private volatile boolean hasMasterPlan;
   private volatile Map<String, Double> weightsByAddress = Map.of();
@@ -51,6 +52,7 @@ public final class OwnerExchange {
     hasMasterPlan = status.hasOwnerPlan();
     if (hasMasterPlan) {
       weightsByAddress = status.getOwnerWeightsMap();
+      ranking = ranking.withWeights(weightsByAddress);
     }
     if (status.hasOwnerPlan() && !status.getOwnerPlan().equals(plan)) {
       setPlan(status.getOwnerPlan());
@@ -93,6 +95,6 @@ public final class OwnerExchange {
 
   private void setPlan(OwnerPlan newPlan) {
     plan = newPlan;
-    ranking = OwnerRanking.decodePlan(newPlan);
+    ranking = OwnerRanking.decodePlan(newPlan).withWeights(weightsByAddress);
   }
 }

@@ -3,6 +3,7 @@ package io.yardmaster.cluster.ownership;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OwnerPlan;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -10,15 +11,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Orders the coordinators for each {@link WorkKey}: first those that the master has assigned to it,
- * then those assigned to its table, and then the others by rendezvous hashing of the table's id.
+ * then those assigned to its table, and then the others by rendezvous hashing of the table's id,
+ * with {@code avoidedAddresses} last.
  *
  * <p>At feature level 3 there are no assignments, and peers of release 0.3.0 compute the first rank
  * with the same hash.
  */
-record OwnerRanking(Map<WorkKey, List<String>> assignments) {
+record OwnerRanking(Map<WorkKey, List<String>> assignments, Set<String> avoidedAddresses) {
   /** The second owner of a cached query has its entries when the first one fails or is replaced. */
   static final int QUERY_OWNER_COUNT = 2;
 
@@ -29,7 +32,16 @@ record OwnerRanking(Map<WorkKey, List<String>> assignments) {
           new WorkKey(assignment.getTableId(), assignment.getQueryGroup()),
           List.copyOf(assignment.getAddressesList()));
     }
-    return new OwnerRanking(assignments);
+    return new OwnerRanking(assignments, Set.of());
+  }
+
+  /** Avoids the coordinators whose weight is below {@link OwnerWeights#SLOW_WEIGHT}. */
+  OwnerRanking withWeights(Map<String, Double> weightsByAddress) {
+    return new OwnerRanking(
+        assignments,
+        Set.copyOf(
+            Maps.filterValues(weightsByAddress, weight -> weight < OwnerWeights.SLOW_WEIGHT)
+                .keySet()));
   }
 
   OwnerPlan encodePlan() {
@@ -81,7 +93,10 @@ record OwnerRanking(Map<WorkKey, List<String>> assignments) {
     return owners;
   }
 
-  private static boolean isRankedBefore(long tableId, String address, String otherAddress) {
+  private boolean isRankedBefore(long tableId, String address, String otherAddress) {
+    if (avoidedAddresses.contains(address) != avoidedAddresses.contains(otherAddress)) {
+      return avoidedAddresses.contains(otherAddress);
+    }
     long score = computeScore(tableId, address);
     long otherScore = computeScore(tableId, otherAddress);
     return score > otherScore || (score == otherScore && address.compareTo(otherAddress) < 0);

@@ -14,7 +14,9 @@ import java.util.TreeMap;
  * and rises additively afterwards. Confined to one thread. See journal/slow-coordinators.md.
  */
 final class OwnerWeights {
-  /** Below this weight, a coordinator groups no loads, and may lose any table. */
+  /**
+   * Below this weight, a coordinator groups no loads, owns no quiet table, and may lose any other.
+   */
   static final double SLOW_WEIGHT = 0.5;
 
   private static final double MIN_WEIGHT = 0.1;
@@ -32,10 +34,16 @@ final class OwnerWeights {
   /** Beyond this reference the peers are saturated too, and a move would only add builds. */
   private static final long MAX_REFERENCE_NANOS = Duration.ofMillis(25).toNanos();
 
+  // From the first number of coordinators on, and until they are fewer than the second, the master
+  // has the weight 0: every read barrier, commit and publish waits for its network and its cores.
+  private static final int DEDICATED_MASTER_COORDINATOR_COUNT = 6;
+  private static final int MIN_DEDICATED_MASTER_COORDINATOR_COUNT = 4;
+
   /** Has only the weights below 1. */
   private final Map<String, Double> weightsByAddress = new TreeMap<>();
 
   private final Map<String, Integer> slowRoundCountsByAddress = new HashMap<>();
+  private boolean isMasterDedicated;
 
   double getWeight(String address) {
     return weightsByAddress.getOrDefault(address, 1.0);
@@ -52,7 +60,7 @@ final class OwnerWeights {
    * @param coordinators those that serve, of which there is at least one
    * @param hasWork false if the owners' work is too little to cause or to relieve a delay
    */
-  void updateWeights(List<CoordinatorStatus> coordinators, boolean hasWork) {
+  void updateWeights(List<CoordinatorStatus> coordinators, String masterAddress, boolean hasWork) {
     List<String> addresses = coordinators.stream().map(CoordinatorStatus::getRpcAddress).toList();
     weightsByAddress.keySet().retainAll(addresses);
     slowRoundCountsByAddress.keySet().retainAll(addresses);
@@ -78,6 +86,14 @@ final class OwnerWeights {
       } else {
         weightsByAddress.remove(address);
       }
+    }
+    isMasterDedicated =
+        coordinators.size()
+            >= (isMasterDedicated
+                ? MIN_DEDICATED_MASTER_COORDINATOR_COUNT
+                : DEDICATED_MASTER_COORDINATOR_COUNT);
+    if (isMasterDedicated) {
+      weightsByAddress.put(masterAddress, 0.0);
     }
   }
 }

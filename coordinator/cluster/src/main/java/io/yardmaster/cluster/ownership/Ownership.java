@@ -33,7 +33,10 @@ public interface Ownership {
    */
   List<String> listQueryOwners(WorkKey key);
 
-  /** Returns the part of an equal share that {@code address} should own: 1 unless it is slow. */
+  /**
+   * Returns the part of an equal share that {@code address} should own: 1 unless it is slow, and 0
+   * for the master of many coordinators.
+   */
   double getWeight(String address);
 
   /** Reports this coordinator's scheduling delay to the master, which derives the weights. */

@@ -53,8 +53,8 @@ public final class RendezvousOwnership implements Ownership {
   }
 
   /**
-   * Divides the coordinators evenly among the table's owners, each of which takes itself. Slow ones
-   * are skipped at once, since grouping has no state that a new owner would have to build.
+   * Divides the coordinators evenly among the table's owners, each of which takes itself. Avoided
+   * ones are skipped at once, since grouping has no state that a new owner would have to build.
    */
   @Override
   public @Nullable String routeLoad(long tableId, long rowBytes, long maxGroupBytes) {
@@ -65,7 +65,7 @@ public final class RendezvousOwnership implements Ownership {
         ownerCounts.recordLoad(
             tableId, rowBytes, maxGroupBytes, addresses.size(), clock.nanoTime());
     List<String> fastAddresses = new ArrayList<>(addresses);
-    fastAddresses.removeIf(address -> getWeight(address) < OwnerWeights.SLOW_WEIGHT);
+    fastAddresses.removeAll(exchange.getRanking().avoidedAddresses());
     List<String> owners =
         exchange
             .getRanking()

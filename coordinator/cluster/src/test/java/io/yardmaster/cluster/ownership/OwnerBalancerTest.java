@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.OwnerPlan;
 import io.yardmaster.cluster.proto.WorkCost;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -19,7 +20,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class OwnerBalancerTest {
-  private static final String MASTER = "c0:9010";
+  /** At first it is none of {@link #addresses}, which are then all alike. */
+  private String master = "master:9010";
 
   private final List<String> addresses =
       new ArrayList<>(IntStream.range(0, 6).mapToObj("c%d:9010"::formatted).toList());
@@ -56,12 +58,45 @@ class OwnerBalancerTest {
   void givesTheMasterLessThanTheMean() {
     LongStream.range(1, 200).forEach(tableId -> coresByKey.put(WorkKey.ofTable(tableId), 0.05));
     addresses.subList(3, 6).clear();
+    master = addresses.getFirst();
 
     runRounds(90);
 
     assertThat(
-            coresByKey.keySet().stream().filter(key -> listOwners(key).getFirst().equals(MASTER)))
+            coresByKey.keySet().stream().filter(key -> listOwners(key).getFirst().equals(master)))
         .hasSizeLessThan(199 / 3);
+  }
+
+  @Test
+  void masterOfSixOwnsNothingAlsoWhileOneIsDown() {
+    addZipfTables();
+    LongStream.range(100, 200).forEach(tableId -> coresByKey.put(WorkKey.ofTable(tableId), 0.001));
+    master = addresses.getFirst();
+
+    runRounds(30);
+    assertThat(balancer.getCores(master)).isZero();
+    addresses.removeLast();
+    runRounds(30);
+
+    assertThat(coresByKey.keySet()).noneMatch(key -> listOwners(key).contains(master));
+  }
+
+  @Test
+  void newMasterOfSixLosesItsBusyTablesOneOwnerAtATime() {
+    addZipfTables();
+    runRounds(90);
+    OwnerPlan plan = balancer.getPlan();
+    master = addresses.getFirst();
+    balancer = new OwnerBalancer(nowNanos);
+    balancer.adoptPlan(plan);
+
+    for (int round = 0; round < 30; round++) {
+      Map<WorkKey, List<String>> before = Maps.toMap(coresByKey.keySet(), this::listOwners);
+      runRounds(1);
+      before.forEach((key, owners) -> assertThat(listOwners(key)).containsAnyElementsOf(owners));
+    }
+
+    assertThat(balancer.getCores(master)).isLessThan(0.05);
   }
 
   @Test
@@ -123,7 +158,7 @@ class OwnerBalancerTest {
 
     delayMillisByAddress.clear();
     runRounds(120);
-    assertThat(balancer.getReducedWeights()).isEmpty();
+    assertThat(balancer.getReducedWeights()).containsOnlyKeys(master);
     assertThat(balancer.getCores(slowAddress)).isGreaterThan(equalCores / 2);
   }
 
@@ -135,7 +170,7 @@ class OwnerBalancerTest {
     for (int repetition = 0; repetition < 10; repetition++) {
       delayMillisByAddress.put(addresses.getLast(), 200L);
       runRounds(2);
-      assertThat(balancer.getReducedWeights()).isEmpty();
+      assertThat(balancer.getReducedWeights()).containsOnlyKeys(master);
       delayMillisByAddress.clear();
       runRounds(1);
     }
@@ -150,7 +185,7 @@ class OwnerBalancerTest {
 
     runRounds(10);
 
-    assertThat(balancer.getReducedWeights()).isEmpty();
+    assertThat(balancer.getReducedWeights()).containsOnlyKeys(master);
   }
 
   @Test
@@ -160,7 +195,7 @@ class OwnerBalancerTest {
 
     runRounds(30);
 
-    assertThat(balancer.getReducedWeights()).isEmpty();
+    assertThat(balancer.getReducedWeights()).containsOnlyKeys(master);
   }
 
   /** The hottest of 40 tables has an eighth of the work. */
@@ -198,13 +233,14 @@ class OwnerBalancerTest {
                       .setSchedulingDelayNanos(
                           1_000_000 * delayMillisByAddress.getOrDefault(address, 1L))
                       .build());
-      moveCount += balancer.runRound(coordinators, MASTER, nowNanos).size();
+      moveCount += balancer.runRound(coordinators, master, nowNanos).size();
     }
     return moveCount;
   }
 
   private List<String> listOwners(WorkKey key) {
     return OwnerRanking.decodePlan(balancer.getPlan())
+        .withWeights(balancer.getReducedWeights())
         .rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT);
   }
 

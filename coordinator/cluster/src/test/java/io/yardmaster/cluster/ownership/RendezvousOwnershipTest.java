@@ -47,11 +47,16 @@ class RendezvousOwnershipTest {
   }
 
   @Test
-  void groupsTheLoadsOfASlowOwnerOnTheSecondOneAndLeavesItTheDeltas() {
+  void slowOwnerOfABusyTableKeepsOnlyItsDeltasAndThatOfAQuietOneNothing() {
     List<String> owners = createOwnership("c:9010").listQueryOwners(WorkKey.ofTable(TABLE_ID));
     exchange.updatePlan(
         ClusterStatus.newBuilder()
-            .setOwnerPlan(OwnerPlan.getDefaultInstance())
+            .setOwnerPlan(
+                OwnerPlan.newBuilder()
+                    .addAssignments(
+                        OwnerPlan.Assignment.newBuilder()
+                            .setTableId(TABLE_ID)
+                            .addAllAddresses(owners)))
             .putOwnerWeights(owners.getFirst(), 0.4)
             .build());
 
@@ -62,6 +67,7 @@ class RendezvousOwnershipTest {
           .isEqualTo(owners.getLast());
       assertThat(requireNonNullElse(ownership.findDeltaOwner(TABLE_ID, 0), ownAddress))
           .isEqualTo(owners.getFirst());
+      assertThat(listDeltaOwners(ownAddress)).containsOnlyOnce(owners.getFirst());
     }
   }
 

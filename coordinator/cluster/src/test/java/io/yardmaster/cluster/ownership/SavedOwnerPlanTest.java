@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,7 +106,7 @@ class SavedOwnerPlanTest {
   }
 
   private static OwnerPlan createPlan(String owner, long savedTimeMillis) {
-    return new OwnerRanking(Map.of(KEY, List.of(owner)))
+    return new OwnerRanking(Map.of(KEY, List.of(owner)), Set.of())
         .encodePlan().toBuilder().setSavedTimeMillis(savedTimeMillis).build();
   }
 }

@@ -40,7 +40,10 @@ final class OwnerSelector {
   private final Map<String, Long> replyNanosByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_BURST * QUERIES_PER_HEDGE);
 
-  /** {@code weights} returns that of an owner's address, which is 1 unless the owner is slow. */
+  /**
+   * {@code weights} returns that of an owner's address, which is 1 unless the owner is slow or the
+   * master.
+   */
   OwnerSelector(String ownAddress, EventLoop clock, ToDoubleFunction<String> weights) {
     this.weights = weights;
     this.ownAddress = ownAddress;

@@ -57,6 +57,7 @@ record ClusterGauges(ClusterContext cluster) {
         "Part of an equal share of the owners' work that the slowest coordinator gets",
         () ->
             cluster.health().getStatus().getOwnerWeightsMap().values().stream()
+                .filter(weight -> weight > 0) // That of a master without tables is 0.
                 .reduce(1.0, Math::min));
     addStatusGauge(
         "owner.assignments",
