@@ -12,7 +12,7 @@ index and [`segments_only`](bugs/index-stalls-partitions.md). No loss and no wro
 | The commands held for a node's probe were never answered if the node was dropped meanwhile, so their publications were retried until the term ended | Reading; `FirstHeartbeatTest` failed | Yes |
 | The console kept the image of its last refresh, which grows into a second copy of the metadata | Reading | Yes, by a soft reference. No test covers its clearing. |
 | No test noticed if `MapDifferences` compared every key | Disabling the skip | Yes: `skipsSharedSubtrees` |
-| Under concurrent loads, a stuck partition of an indexed table still stalls the others | Real processes | **No** |
+| Under concurrent loads, a stuck partition of an indexed table still stalls the others | Real processes | [Later](bugs/index-stalls-partitions.md) |
 
 **The last one.** A table had four partitions of one replica on four nodes, with two sequential senders for each. Each node in turn was paused for 8 s. Without an index, the healthy partitions kept taking loads.
 With one, they stopped for 4.5 to 5.8 s in three pauses, and for the whole pause in the fourth. The likely cause, not confirmed, is that the segment's version budget groups the loads of all partitions: a group waits for its write to the paused node, or

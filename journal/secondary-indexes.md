@@ -21,7 +21,7 @@ An *entry* is (hash of the value, partition id, key). A *segment* is an internal
 | **Segments:** loads write the newest, which lists the partitions that it has entries for | 1 for each segment | 1 | None | With the segment's last partition |
 
 A new partition needs no index object, since it is complete until a commit says otherwise. So automatic, dynamic and temporary partitions, `TRUNCATE`, `REPLACE` and `RECOVER` have no code for indexes.
-The price: the loads of all partitions share the segment's version counter. They therefore join one group, and a transaction that stalls in one partition would hold up the others, so [its entries become visible alone](bugs/index-stalls-partitions.md).
+The price: the loads of all partitions share the segment's version counter. So that a stuck partition stalls no other, [entries can commit and become visible without their rows](bugs/index-stalls-partitions.md).
 
 A segment has its table's id, and only `MetadataImage.getTableOf` gives it another schema. As a table of its own in `other_table_ids`, it would have needed exceptions in labels, lineages, name checks, gates and two-phase loads.
 
@@ -121,7 +121,7 @@ The first version sought keys in the complete partitions and scanned the others,
 
 - The goal's full rate was not run. Neither was a segment of 250 million entries a bucket.
 - A join on an indexed column uses the index only if its other input seeks. A scan inside a CTE that is read twice never does.
-- A stuck partition holds up the others of its table: see [the independent test](secondary-indexes-test.md).
+- A segment that loses its majority after a commit stalls the partitions of that transaction.
 - One late load makes the job read its whole partition again. It could read only the rows of the missed versions, if the coordinators still have them.
 - A build reads one tablet at a time.
 - A partition that is never dropped keeps its segments, with the obsolete entries of all others.

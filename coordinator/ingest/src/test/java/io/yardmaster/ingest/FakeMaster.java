@@ -174,6 +174,13 @@ final class FakeMaster implements MasterClient, MetadataView {
     catalog = catalog.withTable(table);
   }
 
+  /** Gives the partition one tablet, with replicas on the first three of {@code nodeIds}. */
+  void placePartition(long partitionId, List<Long> nodeIds) {
+    partitions =
+        partitions.plus(
+            partitionId, partitions.get(partitionId).withLayout(createLayout(1, nodeIds)));
+  }
+
   /** Replaces the replica on {@code nodeId} of a partition's only tablet with a new one. */
   void replaceReplica(long partitionId, long nodeId) {
     Partition partition = partitions.get(partitionId);

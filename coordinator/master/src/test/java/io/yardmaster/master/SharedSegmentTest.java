@@ -87,6 +87,21 @@ class SharedSegmentTest extends ActiveMasterTestBase {
   }
 
   @Test
+  void delayDoesNotGrowWithTheNumberOfStuckTransactions() {
+    stuckPartitionIds.addAll(Set.of(firstId, getSegmentId()));
+    for (int count = 0; count < 10; count++) {
+      commitIndexedLoad(firstId);
+      loop.runFor(Duration.ofMillis(200));
+    }
+    commitIndexedLoad(secondId);
+
+    stuckPartitionIds.remove(getSegmentId());
+    loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(countUnpublishedVersions(secondId)).isZero();
+  }
+
+  @Test
   void nextMasterPublishesTheRestOfTheTransaction() {
     stuckPartitionIds.add(firstId);
     commitIndexedLoad(firstId);

@@ -45,6 +45,9 @@ public final class Simulation {
   /** From here on, each seed also has an {@link AlterWorkload}. */
   static final long FIRST_ALTER_SEED = 2_000_000;
 
+  /** From here on, each seed has indexes, and frequent bursts of loads into single partitions. */
+  static final long FIRST_SINGLE_PARTITION_SEED = 3_000_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
@@ -74,14 +77,15 @@ public final class Simulation {
       long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
 
   private Simulation(Scheduler scheduler, DeltaDefect deltaDefect, long seed) {
-    hasIndexes = seed >= FIRST_INDEX_SEED && seed % 2 == 1;
+    boolean loadsSinglePartitions = seed >= FIRST_SINGLE_PARTITION_SEED;
+    hasIndexes = loadsSinglePartitions || (seed >= FIRST_INDEX_SEED && seed % 2 == 1);
     this.scheduler = scheduler;
     boolean altersTables = seed >= FIRST_ALTER_SEED;
     Scenario drawn = Scenario.drawScenario(scheduler);
     scenario = altersTables && scheduler.drawBoolean(0.5) ? drawn.withoutDataFaults() : drawn;
     scheduler.traceEvent(scenario);
     cluster = new SimulatedCluster(scheduler, scenario, deltaDefect);
-    workload = new Workload(scheduler, scenario, cluster);
+    workload = new Workload(scheduler, scenario, cluster, loadsSinglePartitions);
     dashboards = new DashboardWorkload(scheduler, cluster);
     jobs = new JobWorkload(scheduler, cluster);
     indexes = new IndexWorkload(scheduler, cluster);

@@ -13,6 +13,7 @@ class SimulationTest {
   private static final int ALTER_SEED_COUNT = 16;
   private static final int ZONE_SEED_COUNT = 20;
   private static final int INDEX_SEED_COUNT = 30;
+  private static final int SINGLE_PARTITION_SEED_COUNT = 6;
 
   @Test
   void findsNoViolationAndReachesTheSituationsThatMatter() {
@@ -78,6 +79,21 @@ class SimulationTest {
             results.stream().flatMap(result -> result.counters().elementSet().stream()).distinct())
         .contains(
             "index: entries committed", "index: incomplete partition", "command: ADD_SEGMENT");
+  }
+
+  @Test
+  void keepsIndexesCompleteWhilePartitionsShareTheirEntries() {
+    List<Simulation.Result> results =
+        LongStream.range(0, SINGLE_PARTITION_SEED_COUNT)
+            .parallel()
+            .mapToObj(
+                index -> Simulation.runSeed(Simulation.FIRST_SINGLE_PARTITION_SEED + index, null))
+            .toList();
+
+    results.forEach(
+        result ->
+            assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
+    assertThat(results).anyMatch(result -> result.counters().contains("index: shared entries"));
   }
 
   @Test

@@ -20,10 +20,13 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PhaseTimes;
+import io.yardmaster.ingest.transaction.SharedIndexEntries;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,7 +105,6 @@ public final class GroupCommitter implements LoadCommitter {
     Set<Long> partitionIds =
         ImmutableSet.<Long>builder()
             .addAll(load.getPartitionIds())
-            .addAll(IndexWrites.listSegmentIds(load.schema(), context.getImage()))
             .addAll(CommitLogWriter.listLogIds(load.label(), context.getImage()))
             .build();
     if (queue.getQueueDelayNanos(partitionIds, nowNanos) > maxQueueDelay.toNanos()) {
@@ -114,7 +116,14 @@ public final class GroupCommitter implements LoadCommitter {
     activeLabels.put(label, active);
     result.whenComplete((_, _) -> activeLabels.remove(label, active));
     QueuedLoad queued =
-        new QueuedLoad(load, partitionIds, result, nextSequenceNumber++, nowNanos, 0);
+        new QueuedLoad(
+            load,
+            partitionIds,
+            IndexWrites.listSegmentIds(load.schema(), context.getImage()),
+            result,
+            nextSequenceNumber++,
+            nowNanos,
+            0);
     if (load.isSecondPhase()) {
       queue
           .getExpectedCommits()
@@ -130,6 +139,7 @@ public final class GroupCommitter implements LoadCommitter {
     TableQueue queue = getQueue(tableId);
     long nowNanos = context.loop().nanoTime();
     long nextCheckDelay = RECHECK_NANOS;
+    Map<LoadGroup, VersionDelay> delaysByDueGroup = new LinkedHashMap<>();
     for (LoadGroup group : queue.findUnblockedGroups()) {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
       // The rate limiter's delay alone must not make a load with a short timeout fail.
@@ -139,18 +149,57 @@ public final class GroupCommitter implements LoadCommitter {
           Longs.max(
               delay.getNanosAfter(nowNanos),
               queue.getLingerNanos(group, nowNanos),
-              queue.getOverlapDelayNanos(group, nowNanos));
+              queue.getOverlapDelayNanos(group, nowNanos),
+              queue.getSegmentDelayNanos(group, nowNanos));
       if (remainingNanos <= 0) {
-        startGroup(queue.startGroup(group, nowNanos), delay);
+        delaysByDueGroup.put(group, delay);
       }
       // A start can unblock the next group at once.
       nextCheckDelay = Math.clamp(remainingNanos, 0, nextCheckDelay);
     }
+    Map<LoadGroup, CompletableFuture<SharedIndexEntries>> entriesByGroup =
+        shareIndexEntries(delaysByDueGroup.keySet());
+    delaysByDueGroup.forEach(
+        (group, delay) ->
+            startGroup(queue.startGroup(group, nowNanos), delay, entriesByGroup.get(group)));
     if (queue.hasWaitingGroups()) {
       scheduleWakeup(tableId, nowNanos + nextCheckDelay);
     } else if (queue.isIdle()) {
       queuesByTableId.remove(tableId);
     }
+  }
+
+  /**
+   * Starts one write of index entries for those of {@code groups} that have the same schema. A
+   * lookup changes the rows, and so a group that may need one writes its own entries.
+   */
+  private Map<LoadGroup, CompletableFuture<SharedIndexEntries>> shareIndexEntries(
+      Set<LoadGroup> groups) {
+    if (groups.size() < 2) {
+      return Map.of();
+    }
+    Map<WriteSchema, List<LoadGroup>> groupsBySchema = new LinkedHashMap<>();
+    for (LoadGroup group : groups) {
+      if (!group.getSegmentIds().isEmpty()
+          && !group.getFirstLoad().mayLookUpKeys()
+          && group.getSegmentIds().stream().allMatch(context.guard()::isWritable)) {
+        groupsBySchema.computeIfAbsent(group.getSchema(), _ -> new ArrayList<>()).add(group);
+      }
+    }
+    Map<LoadGroup, CompletableFuture<SharedIndexEntries>> entriesByGroup = new HashMap<>();
+    for (List<LoadGroup> sharing : groupsBySchema.values()) {
+      if (sharing.size() > 1) {
+        CompletableFuture<SharedIndexEntries> entries =
+            SharedIndexEntries.startWrite(
+                context,
+                sharing.stream()
+                    .flatMap(group -> group.getLoads().stream())
+                    .map(QueuedLoad::load)
+                    .toList());
+        sharing.forEach(group -> entriesByGroup.put(group, entries));
+      }
+    }
+    return entriesByGroup;
   }
 
   private VersionDelay getVersionDelay(TableQueue queue, LoadGroup group) {
@@ -159,22 +208,25 @@ public final class GroupCommitter implements LoadCommitter {
         ? context
             .limiter()
             .getSecondPhaseDelay(
-                group.getPartitionIds(), arrivalNanos, queue.getExpectedCommits().mayJoin(group))
-        : context.limiter().getGroupDelay(group.getPartitionIds(), arrivalNanos);
+                group.getVersionedIds(), arrivalNanos, queue.getExpectedCommits().mayJoin(group))
+        : context.limiter().getGroupDelay(group.getVersionedIds(), arrivalNanos);
   }
 
-  private void startGroup(RunningGroup running, VersionDelay delay) {
+  private void startGroup(
+      RunningGroup running,
+      VersionDelay delay,
+      @Nullable CompletableFuture<SharedIndexEntries> sharedEntries) {
     LoadGroup group = running.getGroup();
-    context.limiter().recordGroupStart(group.getPartitionIds());
+    context.limiter().recordGroupStart(group.getVersionedIds());
     if (group.isSecondPhase()) {
-      context.limiter().recordSecondPhaseStart(group.getPartitionIds());
+      context.limiter().recordSecondPhaseStart(group.getVersionedIds());
     }
     if (!running.getPredecessorsFinished().isDone()) {
       overlappingGroups.increment();
     }
     GroupWriter writer = new GroupWriter(context, lookup, running);
     writer
-        .commitGroup()
+        .commitGroup(sharedEntries)
         .whenCompleteAsync(
             (decision, failure) ->
                 finishGroup(running, failInvalidLoads(group, writer), delay, decision, failure),

@@ -12,6 +12,7 @@ import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.PagedBatch;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
+import io.yardmaster.ingest.transaction.SharedIndexEntries;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and commits one started group, after a lookup of its keys if it needs one. */
 final class GroupWriter {
@@ -41,10 +44,14 @@ final class GroupWriter {
     deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
   }
 
-  CompletableFuture<CommitDecision> commitGroup() {
-    return CompletableFuture.supplyAsync(
-            this::writeRows, context.getRowExecutor(group.getRowBytes()))
-        .thenCompose(decision -> decision);
+  /** Without {@code sharedEntries}, the group writes its own index entries. */
+  CompletableFuture<CommitDecision> commitGroup(
+      @Nullable CompletableFuture<SharedIndexEntries> sharedEntries) {
+    Executor executor = context.getRowExecutor(group.getRowBytes());
+    return sharedEntries == null
+        ? CompletableFuture.supplyAsync(() -> writeRows(null), executor)
+            .thenCompose(decision -> decision)
+        : sharedEntries.thenComposeAsync(this::writeRows, executor);
   }
 
   /** Returns why the lookup left {@code load} out of the transaction, if it did. */
@@ -52,15 +59,24 @@ final class GroupWriter {
     return Optional.ofNullable(failures.get(load.label()));
   }
 
-  private CompletableFuture<CommitDecision> writeRows() {
+  private CompletableFuture<CommitDecision> writeRows(@Nullable SharedIndexEntries sharedEntries) {
     // A later load's rows follow an earlier one's, so they win within the version too (R4).
     PartitionedRows rows =
         PartitionedRows.concatenate(group.getSchema(), Lists.transform(loads, BufferedLoad::rows));
     if (!group.hasNewKeyTime()) {
-      Chunk.Rows chunk = encodeRows(group.getSchema(), rows);
+      Chunk.Rows chunk = encodeRows(group.getSchema(), rows, sharedEntries);
       if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.effects().sumBounds())) {
+        CompletableFuture<Void> commitPermit =
+            sharedEntries == null
+                ? running.getPredecessorsFinished()
+                : CompletableFuture.allOf(
+                    running.getPredecessorsFinished(), sharedEntries.visible());
         return commitChunk(
-            group.getSchema(), chunk, /* omittedRowCount= */ 0, CommitOptions.UNCONDITIONAL);
+            group.getSchema(),
+            chunk,
+            /* omittedRowCount= */ 0,
+            CommitOptions.UNCONDITIONAL,
+            commitPermit);
       }
     }
     // Any commit between the lookup and its own would be a conflict.
@@ -93,19 +109,25 @@ final class GroupWriter {
     }
     return commitChunk(
         merged.schema(),
-        encodeRows(merged.schema(), merged.rows()),
+        encodeRows(merged.schema(), merged.rows(), /* sharedEntries= */ null),
         merged.omittedRowCount(),
-        merged.options());
+        merged.options(),
+        running.getPredecessorsFinished());
   }
 
   /** One chunk for all rows, because a node rewrites a rowset that has several. */
-  private Chunk.Rows encodeRows(WriteSchema schema, PartitionedRows rows) {
+  private Chunk.Rows encodeRows(
+      WriteSchema schema, PartitionedRows rows, @Nullable SharedIndexEntries sharedEntries) {
     return Chunk.Rows.encode(
-        schema, rows, context.getImage(), loads.getFirst().label().getAttemptId());
+        schema, rows, context.getImage(), loads.getFirst().label().getAttemptId(), sharedEntries);
   }
 
   private CompletableFuture<CommitDecision> commitChunk(
-      WriteSchema schema, Chunk.Rows chunk, long omittedRowCount, CommitOptions options) {
+      WriteSchema schema,
+      Chunk.Rows chunk,
+      long omittedRowCount,
+      CommitOptions options,
+      CompletableFuture<Void> commitPermit) {
     List<BufferedLoad> writtenLoads =
         loads.stream().filter(load -> !failures.containsKey(load.label())).toList();
     RowAccounting.checkRowCounts(
@@ -114,7 +136,7 @@ final class GroupWriter {
         omittedRowCount);
     List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();
     return LoadTransaction.commitRows(
-        context, schema, chunk, labels, options, running.getPredecessorsFinished(), deadlineNanos);
+        context, schema, chunk, labels, options, commitPermit, deadlineNanos);
   }
 
   /** Without its own partitions, a load would count as removed with those of another load. */

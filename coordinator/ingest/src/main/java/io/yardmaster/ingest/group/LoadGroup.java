@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.group;
 
+import com.google.common.collect.ImmutableSet;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -41,6 +42,18 @@ final class LoadGroup {
 
   Set<Long> getPartitionIds() {
     return partitionIds;
+  }
+
+  /** Returns the index segments that were current when its last load arrived. */
+  List<Long> getSegmentIds() {
+    return loads.getLast().segmentIds();
+  }
+
+  /** Returns the partitions and segments in which it takes a version. */
+  Set<Long> getVersionedIds() {
+    return getSegmentIds().isEmpty()
+        ? partitionIds
+        : ImmutableSet.<Long>builder().addAll(partitionIds).addAll(getSegmentIds()).build();
   }
 
   long getRowBytes() {
@@ -87,7 +100,8 @@ final class LoadGroup {
   }
 
   boolean writesSegments() {
-    return getFirstLoad().partitionIds().size() > getFirstLoad().load().getPartitionIds().size();
+    return !getSegmentIds().isEmpty()
+        || getFirstLoad().partitionIds().size() > getFirstLoad().load().getPartitionIds().size();
   }
 
   /** After a failure only loads with equal partitions share a group, which isolates its cause. */

@@ -132,6 +132,17 @@ final class TableQueue {
         : predecessors.getLast().getStartNanos() + OVERLAP_INTERVAL_NANOS - nowNanos;
   }
 
+  /**
+   * Returns how much longer {@code group} waits so that it can share its index entries with later
+   * groups. It is at most {@link #OVERLAP_INTERVAL_NANOS}, even if the running groups are stuck.
+   */
+  long getSegmentDelayNanos(LoadGroup group, long nowNanos) {
+    int index = runningGroups.size() - MAX_RUNNING_GROUP_COUNT;
+    return index < 0 || group.getSegmentIds().isEmpty()
+        ? 0
+        : runningGroups.get(index).getStartNanos() + OVERLAP_INTERVAL_NANOS - nowNanos;
+  }
+
   RunningGroup startGroup(LoadGroup group, long nowNanos) {
     waitingGroups.remove(group);
     if (group.isSecondPhase() && waitingGroups.stream().noneMatch(LoadGroup::isSecondPhase)) {

@@ -89,12 +89,29 @@ public sealed interface Chunk {
      */
     public static Rows encode(
         WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
+      return encode(schema, rows, image, sequenceNumber, /* sharedEntries= */ null);
+    }
+
+    /** With {@code sharedEntries}, the chunk has no entries of its own. */
+    public static Rows encode(
+        WriteSchema schema,
+        PartitionedRows rows,
+        MetadataImage image,
+        long sequenceNumber,
+        @Nullable SharedIndexEntries sharedEntries) {
       schema.requireCurrent(image);
       return new Rows(
           rows.partitions(),
           encodeBuckets(schema, rows, image, sequenceNumber),
           WriteEffects.ofRows(schema, rows, image),
-          IndexWrites.ofRows(schema, rows, image));
+          sharedEntries == null
+              ? IndexWrites.ofRows(schema, rows, image)
+              : sharedEntries.indexWrites());
+    }
+
+    /** Creates a chunk without rows. */
+    static Rows ofEntries(IndexWrites indexWrites) {
+      return new Rows(Map.of(), Map.of(), WriteEffects.NONE, indexWrites);
     }
 
     static Map<Long, @Nullable EncodedBatch[]> encodeBuckets(

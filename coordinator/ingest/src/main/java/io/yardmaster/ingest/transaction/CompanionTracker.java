@@ -35,7 +35,7 @@ final class CompanionTracker {
 
   /** Returns {@code chunk} without the entries that cannot be written at present. */
   Chunk removeUnwritableSegments(Chunk chunk) {
-    // The chunks of an index build have only entries, and so must fail without their segment.
+    // A chunk that has only entries must fail without their segment.
     if (!(chunk instanceof Chunk.Rows rows)
         || rows.indexWrites().segments().isEmpty()
         || rows.batches().isEmpty()) {

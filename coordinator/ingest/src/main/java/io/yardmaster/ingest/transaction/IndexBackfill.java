@@ -3,19 +3,15 @@ package io.yardmaster.ingest.transaction;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.Reservation;
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Companion;
-import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Column;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -95,13 +91,7 @@ public final class IndexBackfill implements AutoCloseable {
     CommitDecision decision =
         callTransaction(
             open -> open.commit(chunk, List.of(), CommitOptions.UNCONDITIONAL, createDeadline()));
-    LoadResult result =
-        Futures.await(decision.findSharedResult().orElseThrow(decision::createFailure));
-    if (result.state() != TransactionState.VISIBLE) {
-      throw new YardmasterException(
-          ErrorCode.TIMEOUT,
-          "The index entries of txnId=%d are not yet visible".formatted(result.txnId()));
-    }
+    Futures.await(SharedIndexEntries.awaitVisibility(decision));
   }
 
   /** Aborts the transaction, unless its commit was sent. */
@@ -115,10 +105,7 @@ public final class IndexBackfill implements AutoCloseable {
   }
 
   private Chunk takeChunk() {
-    return new Chunk.Rows(
-        Map.of(),
-        Map.of(),
-        WriteEffects.NONE,
+    return Chunk.Rows.ofEntries(
         new IndexWrites(
             Set.of(index.getId()),
             IndexWrites.encodeSegment(table, index, schema, buffer.takeRows(), image)));

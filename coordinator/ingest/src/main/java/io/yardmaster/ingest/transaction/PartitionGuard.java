@@ -55,7 +55,7 @@ public final class PartitionGuard {
   }
 
   /** Returns whether {@link #checkPartitions} would accept the partition. */
-  boolean isWritable(long partitionId) {
+  public boolean isWritable(long partitionId) {
     try {
       checkPartitions(List.of(partitionId));
       return true;

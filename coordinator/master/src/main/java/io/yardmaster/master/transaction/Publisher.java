@@ -134,11 +134,6 @@ public final class Publisher {
     sendRequests(publication, /* majorityOnly= */ false);
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
-    if (areOnlySegmentsReady(publication)) {
-      masterContext
-          .getCommitGate()
-          .submitVisible(publication.transaction, () -> proposeSegments(publication));
-    }
     if (needsAcknowledgments || !publication.pendingNodeIds.isEmpty()) {
       masterContext.schedule(
           BACKOFF.getDelay(retryCount),
@@ -199,6 +194,10 @@ public final class Publisher {
       masterContext
           .getCommitGate()
           .submitVisible(publication.transaction, () -> proposeReadyPublications(publication));
+    } else if (areOnlySegmentsReady(publication)) {
+      masterContext
+          .getCommitGate()
+          .submitVisible(publication.transaction, () -> proposeSegments(publication));
     }
   }
 

@@ -85,6 +85,10 @@ final class IndexChecker {
         }
       }
     }
+    if (transaction.getPartitionsList().stream().allMatch(Companions::isSegmentWrite)
+        && transaction.getPartitionsCount() > 0) {
+      scheduler.incrementCounter("index: shared entries");
+    }
     writesByPartitionId.putAll(added);
     checkWrites(added, image);
     checkCommitLog(transaction, loggedTxnIds, image);

@@ -28,7 +28,11 @@ import java.util.function.Consumer;
 
 /** Sends plain, streaming, two-phase and read-modify-write loads, and repeats their labels. */
 record LoadClient(
-    Scheduler scheduler, Client client, ClientHistory history, Duration precommitTimeout) {
+    Scheduler scheduler,
+    Client client,
+    ClientHistory history,
+    Duration precommitTimeout,
+    boolean loadsSinglePartitions) {
   private static final String USER = "root";
   private static final int MAX_ROW_COUNT = 5;
   private static final int SHARED_KEY_COUNT = 2;
@@ -175,7 +179,7 @@ record LoadClient(
 
   private Batch createRows(Table table, Attempt attempt) {
     BatchBuilder rows = new BatchBuilder(Tables.TYPES);
-    for (int remaining = scheduler.getRandom().nextInt(MAX_ROW_COUNT);
+    for (int remaining = loadsSinglePartitions ? 0 : scheduler.getRandom().nextInt(MAX_ROW_COUNT);
         remaining >= 0;
         remaining--) {
       PartitionIndex.Entry partition = scheduler.drawElement(table.partitions().getEntries());

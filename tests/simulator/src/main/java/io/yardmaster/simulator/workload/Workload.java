@@ -52,7 +52,11 @@ public final class Workload {
     DECOMMISSION_NODE
   }
 
-  public Workload(Scheduler scheduler, Scenario scenario, SimulatedCluster cluster) {
+  public Workload(
+      Scheduler scheduler,
+      Scenario scenario,
+      SimulatedCluster cluster,
+      boolean loadsSinglePartitions) {
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.cluster = cluster;
@@ -63,7 +67,8 @@ public final class Workload {
             scheduler,
             client,
             history,
-            scenario.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT));
+            scenario.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT),
+            loadsSinglePartitions);
     queries = new QueryClient(scheduler, client, history, new ScanPruner());
     tableNames =
         IntStream.range(0, scenario.tableCount())
@@ -160,7 +165,9 @@ public final class Workload {
   /** Queries and commands follow a load closely, so that they meet it in each of its stages. */
   private void sendRandomRequests(String tableName, double commandShare) {
     int loadCount =
-        scheduler.drawBoolean(0.1) ? scheduler.getRandom().nextInt(2, MAX_BURST_SIZE) : 1;
+        scheduler.drawBoolean(loads.loadsSinglePartitions() ? 0.6 : 0.1)
+            ? scheduler.getRandom().nextInt(2, MAX_BURST_SIZE)
+            : 1;
     for (int i = 0; i < loadCount; i++) {
       loads.sendRandomLoad(tableName);
     }
