@@ -293,9 +293,13 @@ scopePart: '*' | identifier;
 clusterStatement
   : 'ALTER' 'SYSTEM' 'ADD' 'BACKEND' stringList propertiesClause?                #addNodes
   | 'ALTER' 'SYSTEM' 'MODIFY' 'BACKEND' stringList 'SET' propertyList            #modifyNodes
-  | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' 'ZONE' STRING_LITERAL    #decommissionZone
+  | 'ALTER' 'SYSTEM' 'MODIFY' 'BACKEND' node=STRING_LITERAL 'HOSTNAME' STRING_LITERAL
+                                                                                 #changeNodeAddress
+  | 'ALTER' 'SYSTEM' 'DRAIN' nodeSelection ('POSTPONE' 'REPAIR' 'FOR' delay=STRING_LITERAL)?
+                                                                                 #drainNodes
+  | 'CANCEL' 'DRAIN' nodeSelection                                               #cancelDrain
   | 'ALTER' 'SYSTEM' ('DROP' | 'DROPP') 'BACKEND' stringList                     #dropNodes
-  | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' 'BACKEND' stringList     #decommissionNodes
+  | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' nodeSelection            #decommissionNodes
   | 'ALTER' 'SYSTEM' ('ADD' | drop='DROP') ('FOLLOWER' | observer='OBSERVER') STRING_LITERAL
                                                                                  #changeCoordinators
   | 'ALTER' 'SYSTEM' 'TRANSFER' 'MASTER' ('TO' STRING_LITERAL)?                  #transferMaster
@@ -304,6 +308,8 @@ clusterStatement
   | 'ADMIN' 'REPAIR' 'TABLE' qualifiedName                                       #repairTable
   | 'ADMIN' 'DISCARD' 'LOST' 'ROWS' 'OF' 'TRANSACTION' INTEGER_LITERAL           #discardLostRows
   ;
+
+nodeSelection: kind=('BACKEND' | 'RACK' | 'ZONE') stringList;
 
 // The second alternative takes the forms of Doris's scheduled jobs, so that the error can name this one.
 jobStatement: (pause='PAUSE' | 'RESUME' | cancel='CANCEL') 'JOB' (id=INTEGER_LITERAL | ~';'*);
@@ -338,6 +344,7 @@ catalogListing
 clusterListing
   : 'BACKENDS'                                                                   #showNodes
   | 'FRONTENDS'                                                                  #showCoordinators
+  | 'STOP' 'SAFETY' 'FOR' nodeSelection                                          #showStopSafety
   | 'JOBS'                                                                       #showJobs
   | temporary='TEMPORARY'? 'PARTITIONS' 'FROM' qualifiedName                     #showPartitions
   | ('TABLETS' | 'REPLICA' 'STATUS') 'FROM' qualifiedName partitionSelection?    #showReplicas

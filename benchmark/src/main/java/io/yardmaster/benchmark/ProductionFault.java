@@ -1,6 +1,7 @@
 package io.yardmaster.benchmark;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
@@ -21,10 +22,12 @@ enum ProductionFault {
   COORDINATOR_STALLS(10),
   NODE_SLOW(20),
   ROLLING_RESTART(8),
+  DRAINED_RESTART(0),
   ZONE_LOSS(40),
   SENDER_OUTAGE(20);
 
   private static final int ZONE_COUNT = 3;
+  private static final Duration SAFE_STOP_TIMEOUT = Duration.ofMinutes(5);
 
   /** Long enough to fail a probe and to start an election, as on a saturated machine. */
   private static final Duration STALL_DURATION = Duration.ofMillis(850);
@@ -40,7 +43,7 @@ enum ProductionFault {
   }
 
   int getZoneCount() {
-    return this == ROLLING_RESTART || this == ZONE_LOSS ? ZONE_COUNT : 0;
+    return this == ROLLING_RESTART || this == DRAINED_RESTART || this == ZONE_LOSS ? ZONE_COUNT : 0;
   }
 
   Map<String, String> getCoordinatorSettings() {
@@ -74,7 +77,7 @@ enum ProductionFault {
         }
       }
       case NODE_SLOW -> holdFault(injector.slowMember(cluster.getNodes().getFirst()), duration);
-      case ROLLING_RESTART -> restartNodes(cluster, duration);
+      case ROLLING_RESTART, DRAINED_RESTART -> restartNodes(cluster, duration);
       case ZONE_LOSS ->
           holdFault(
               killMembers(
@@ -86,15 +89,36 @@ enum ProductionFault {
   }
 
   /** A local cluster has no racks, so each zone stands for one. */
-  private static void restartNodes(LocalCluster cluster, Duration catchUpDuration) {
+  private void restartNodes(LocalCluster cluster, Duration catchUpDuration) {
     int zoneCount = cluster.getDirectory().spec().zoneCount();
     for (Member node : cluster.getNodes().subList(0, zoneCount)) {
       List<Member> zoneNodes = selectZone(cluster, cluster.getNodes(), node);
-      Progress.print("Restarting " + zoneNodes);
-      MemberProcess.terminateAll(zoneNodes.stream().map(cluster::getProcess).toList());
-      cluster.start();
-      Polling.sleep(catchUpDuration);
+      Fault drain =
+          this == DRAINED_RESTART
+              ? drainZone(cluster, cluster.getDirectory().spec().getZone(node))
+              : () -> {};
+      try (drain) {
+        Progress.print("Restarting " + zoneNodes);
+        MemberProcess.terminateAll(zoneNodes.stream().map(cluster::getProcess).toList());
+        cluster.start();
+        Polling.sleep(catchUpDuration);
+      }
     }
+  }
+
+  /** Returns once the zone is safe to stop, which needs the previous one to have caught up. */
+  private static Fault drainZone(LocalCluster cluster, String zone) {
+    CoordinatorClient client = cluster.waitForMaster().client();
+    Progress.print("Draining " + zone);
+    client.executeSql("ALTER SYSTEM DRAIN ZONE '%s' POSTPONE REPAIR FOR '1h'".formatted(zone));
+    Polling.requireWithin(
+        SAFE_STOP_TIMEOUT,
+        "a safe stop of " + zone,
+        () ->
+            client
+                .executeSql("SHOW STOP SAFETY FOR ZONE '%s' WHERE Safe = 'false'".formatted(zone))
+                .isEmpty());
+    return () -> client.executeSql("CANCEL DRAIN ZONE '%s'".formatted(zone));
   }
 
   private static List<Member> selectZone(

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -103,6 +104,18 @@ public record Setting<T>(
   /** Declares a {@code host:port} address. */
   public static Setting<String> ofAddress(String name, String defaultText, String description) {
     return new Setting<>(name, defaultText, description, Setting::parseAddress);
+  }
+
+  /** Throws {@code INVALID_SETTING}, with the name and the expected form, on invalid text. */
+  public T parseValue(String text) {
+    try {
+      return parser.apply(text.strip());
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "Invalid setting %s=%.200s: %s".formatted(name, text, e.getMessage()),
+          e);
+    }
   }
 
   private static boolean parseBoolean(String text) {

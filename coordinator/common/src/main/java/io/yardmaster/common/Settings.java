@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.DateTimeException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -47,15 +46,7 @@ public final class Settings {
   }
 
   public <T> T get(Setting<T> setting) {
-    String text = getText(setting);
-    try {
-      return setting.parser().apply(text);
-    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_SETTING,
-          "Invalid setting %s=%s: %s".formatted(setting.name(), text, e.getMessage()),
-          e);
-    }
+    return setting.parseValue(getText(setting));
   }
 
   public String getText(Setting<?> setting) {

@@ -20,6 +20,7 @@ import io.yardmaster.cluster.StoredEpochClient;
 import io.yardmaster.cluster.ownership.RendezvousOwnership;
 import io.yardmaster.cluster.topology.ClusterTopology;
 import io.yardmaster.cluster.topology.NodeProber;
+import io.yardmaster.cluster.topology.OpenStreamService;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
@@ -151,6 +152,7 @@ public final class Master implements LeadershipListener {
                 heartbeat.getOwnerExchange()),
             environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
+    new OpenStreamService(cluster).registerMethod();
     master.updateReplicaIndex();
     return cluster;
   }

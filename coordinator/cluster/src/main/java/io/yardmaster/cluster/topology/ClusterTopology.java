@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,6 +28,9 @@ public final class ClusterTopology implements Topology {
     final AtomicLong penaltyEndNanos = new AtomicLong(NO_PENALTY);
   }
 
+  /** The ids of the drained ones of {@code nodes}. */
+  private record DrainedNodes(Map<Long, StorageNode> nodes, LongSet nodeIds) {}
+
   private final Supplier<MetadataImage> imageSupplier;
   private final EventLoop clock;
   private final ScanMeter scanMeter;
@@ -37,6 +41,7 @@ public final class ClusterTopology implements Topology {
 
   private volatile LongSet deadNodeIds = new LongOpenHashSet();
   private volatile LongSet ownZoneNodeIds = new LongOpenHashSet();
+  private volatile DrainedNodes drainedNodes = new DrainedNodes(Map.of(), LongSet.of());
   private volatile List<String> unreachableAddresses = List.of();
   private volatile boolean isolated;
 
@@ -60,6 +65,9 @@ public final class ClusterTopology implements Topology {
   public NodeHealth getHealth(long nodeId) {
     if (!isAlive(nodeId)) {
       return NodeHealth.DEAD;
+    }
+    if (isDrained(nodeId)) {
+      return NodeHealth.DRAINED;
     }
     NodeState state = statesByNodeId.get().get(nodeId);
     return state != null && isPenalized(state) ? NodeHealth.PENALIZED : NodeHealth.HEALTHY;
@@ -124,6 +132,24 @@ public final class ClusterTopology implements Topology {
           copy.keySet().retainAll(nodeIds);
           return copy;
         });
+  }
+
+  /** Follows the image at once, so that a query after the read barrier avoids the node. */
+  @SuppressWarnings("ReferenceEquality") // Images share what has not changed.
+  private boolean isDrained(long nodeId) {
+    Map<Long, StorageNode> nodes = imageSupplier.get().nodes();
+    DrainedNodes drained = drainedNodes;
+    if (drained.nodes() != nodes) {
+      drained =
+          new DrainedNodes(
+              nodes,
+              LongOpenHashSet.toSet(
+                  nodes.values().stream()
+                      .filter(StorageNode::getDrained)
+                      .mapToLong(StorageNode::getId)));
+      drainedNodes = drained;
+    }
+    return drained.nodeIds().contains(nodeId);
   }
 
   /** Clears an expired penalty, so that later calls do not read the clock. */

@@ -7,6 +7,8 @@ public enum NodeHealth {
   /** A call from this coordinator has recently failed, or lost against a hedged call. */
   PENALIZED,
 
+  /** An operator is about to stop it. */
+  DRAINED,
   /** The master's heartbeats to it fail. */
   DEAD
 }

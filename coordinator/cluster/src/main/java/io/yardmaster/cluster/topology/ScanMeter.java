@@ -22,6 +22,7 @@ public final class ScanMeter {
 
   private static final class NodeState {
     final AtomicInteger openCallCount = new AtomicInteger();
+    final AtomicInteger openStreamCount = new AtomicInteger();
     volatile double meanWaitNanos;
     volatile long sampleNanos;
   }
@@ -42,6 +43,21 @@ public final class ScanMeter {
     AtomicInteger openCallCount = getOrCreateState(nodeId).openCallCount;
     openCallCount.incrementAndGet();
     return openCallCount::decrementAndGet;
+  }
+
+  /**
+   * Counts a fragment that has returned rows and has more, until the result is run, which must
+   * happen exactly once. Its query may fail if the node stops.
+   */
+  public Runnable beginStream(long nodeId) {
+    AtomicInteger openStreamCount = getOrCreateState(nodeId).openStreamCount;
+    openStreamCount.incrementAndGet();
+    return openStreamCount::decrementAndGet;
+  }
+
+  int getOpenStreamCount(long nodeId) {
+    NodeState state = statesByNodeId.get(nodeId);
+    return state == null ? 0 : state.openStreamCount.get();
   }
 
   /** Records how much longer than its operators' own time a fragment has taken. */

@@ -55,7 +55,7 @@ final class HeatPlanner {
   /**
    * What the master knew when the round began.
    *
-   * @param liveNodes the nodes that are alive and not draining
+   * @param liveNodes the nodes that are alive and not evacuating
    * @param destinations those of them that may get replicas
    * @param pendingMoves those that are queued or running; they count as finished
    */

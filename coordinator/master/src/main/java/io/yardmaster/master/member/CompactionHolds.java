@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps the first versions that a zone misses from being merged with earlier ones. Once such a
- * merge's inputs have expired, a returning node copies the whole replica (C2), even for one late
- * row. See journal/zones-test.md.
+ * Keeps the first versions that a zone or a drained node misses from being merged with earlier
+ * ones. Once such a merge's inputs have expired, a returning node copies the whole replica (C2),
+ * even for one late row. See journal/zones-test.md.
  */
 public final class CompactionHolds {
   /**
@@ -34,7 +34,7 @@ public final class CompactionHolds {
   /** Returns whether the tablet's compaction limit must stay. A later load or report asks again. */
   public boolean tryHoldTablet(Partition partition, int bucket) {
     HeldTablet tablet = new HeldTablet(partition.id(), bucket);
-    if (!hasAbsentVoterInZone(partition.layout(), bucket)) {
+    if (!hasAbsentVoterThatMayReturn(partition.layout(), bucket)) {
       firstHeldVersions.remove(tablet);
       return false;
     }
@@ -54,10 +54,10 @@ public final class CompactionHolds {
   }
 
   /** A new master gets reports before it finds the zone lost, so any unconfirmed node counts. */
-  private boolean hasAbsentVoterInZone(TabletLayout layout, int bucket) {
+  private boolean hasAbsentVoterThatMayReturn(TabletLayout layout, int bucket) {
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       long nodeId = layout.getNodeId(slot);
-      if (layout.isVoting(slot) && !nodes.isConfirmedAlive(nodeId) && hasZone(nodeId)) {
+      if (layout.isVoting(slot) && !nodes.isConfirmedAlive(nodeId) && isExpectedBack(nodeId)) {
         return true;
       }
     }
@@ -65,8 +65,8 @@ public final class CompactionHolds {
   }
 
   /** A delayed limit can name a node that was dropped meanwhile. */
-  private boolean hasZone(long nodeId) {
+  private boolean isExpectedBack(long nodeId) {
     StorageNode node = masterContext.getImage().nodes().get(nodeId);
-    return node != null && !node.getZone().isEmpty();
+    return node != null && (!node.getZone().isEmpty() || node.getDrained());
   }
 }

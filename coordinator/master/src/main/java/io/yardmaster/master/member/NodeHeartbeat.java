@@ -13,6 +13,7 @@ import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Status;
 import java.time.Duration;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +133,7 @@ final class NodeHeartbeat {
       case NOT_REGISTERED -> registerProcess(info);
       case STATUS_UNSPECIFIED -> recordFailure(reply.getMessage());
       default -> {
-        String error = reply.getStatus() + ": " + reply.getMessage();
+        String error = reply.getStatus() + ": " + reply.getMessage() + describeMovedNode(reply);
         // If this master is current, the node belongs to another one and stays unused (S1).
         masterContext.confirmLeadership(
             () ->
@@ -143,6 +144,17 @@ final class NodeHeartbeat {
         recordFailure(error);
       }
     }
+  }
+
+  /** Returns advice if the process at this node's address has another node's data directory. */
+  private String describeMovedNode(Reply reply) {
+    Map<Long, StorageNode> nodes = masterContext.getImage().nodes();
+    StorageNode node = nodes.get(nodeId);
+    StorageNode moved = nodes.get(reply.getHeartbeat().getNodeInfo().getNodeId());
+    return reply.getStatus() != Status.WRONG_NODE || node == null || moved == null
+        ? ""
+        : ". If backend '%1$s' has moved here, run ALTER SYSTEM MODIFY BACKEND '%1$s' HOSTNAME '%2$s'"
+            .formatted(moved.getAddress(), node.getAddress());
   }
 
   private void registerProcess(NodeInfo info) {

@@ -120,6 +120,11 @@ public final class NodeMonitor {
         .anyMatch(nodeId -> isAlive(nodeId) && !isConfirmedAlive(nodeId));
   }
 
+  public boolean isDrained(long nodeId) {
+    StorageNode node = masterContext.getImage().nodes().get(nodeId);
+    return node != null && node.getDrained();
+  }
+
   public boolean isInLostZone(StorageNode node) {
     return zones.isLost(node.getZone());
   }
@@ -129,21 +134,24 @@ public final class NodeMonitor {
   }
 
   /**
-   * Returns whether a node is past its grace period, but keeps its replicas because of its zone.
+   * Returns whether a node is past its grace period, but keeps its replicas because its zone is
+   * lost or its repair is postponed.
    */
   public boolean isRetained(long nodeId) {
-    return isExpired(nodeId) && !isDraining(nodeId);
+    return isExpired(nodeId) && !isEvacuating(nodeId);
   }
 
   /**
    * Returns whether a node's replicas must move: it is decommissioning, or dead for too long and
-   * not together with its zone.
+   * not {@linkplain #isRetained retained}.
    */
-  public boolean isDraining(long nodeId) {
+  public boolean isEvacuating(long nodeId) {
     StorageNode node = masterContext.getImage().nodes().get(nodeId);
     return node == null
         || node.getDecommissioning()
-        || (isExpired(nodeId) && !zones.retainsDeadNodes(node.getZone()));
+        || (isExpired(nodeId)
+            && masterContext.currentTimeMillis() >= node.getRepairPostponedUntilMillis()
+            && !zones.retainsDeadNodes(node.getZone()));
   }
 
   /** Returns whether a node's rows count as lost: it is dropped, or dead for its grace period. */

@@ -101,6 +101,9 @@ public final class ReplicaPlacer {
       candidates = listCandidates(true);
     }
     if (candidates.size() < replicationFactor) {
+      candidates = streamLiveNodes().filter(node -> !node.getDrained()).toList();
+    }
+    if (candidates.size() < replicationFactor) {
       candidates = streamLiveNodes().toList();
     }
     if (replicationFactor < 1 || candidates.size() < replicationFactor) {
@@ -120,11 +123,11 @@ public final class ReplicaPlacer {
    * @param sizeBytes the size of the replica. A node without room for it is the last choice.
    */
   public Optional<StorageNode> chooseNode(
-      Tablet tablet, long sizeBytes, LongPredicate isDraining, LongPredicate isExcluded) {
+      Tablet tablet, long sizeBytes, LongPredicate isEvacuating, LongPredicate isExcluded) {
     MetadataImage image = masterContext.getImage();
     List<StorageNode> retainedNodes =
         tablet.replicas().stream()
-            .filter(replica -> replica.isVoting() && !isDraining.test(replica.nodeId()))
+            .filter(replica -> replica.isVoting() && !isEvacuating.test(replica.nodeId()))
             .map(replica -> image.getNode(replica.nodeId()))
             .toList();
     List<StorageNode> freeNodes =
@@ -307,11 +310,11 @@ public final class ReplicaPlacer {
 
   /**
    * Lists the nodes that may get replicas. The few live nodes of a lost zone are left out, because
-   * they would get a replica of every new tablet.
+   * they would get a replica of every new tablet. So are drained nodes.
    */
   public List<StorageNode> listCandidates(boolean includeAboveWatermark) {
     return streamLiveNodes()
-        .filter(node -> !nodes.isInLostZone(node))
+        .filter(node -> !nodes.isInLostZone(node) && !node.getDrained())
         .filter(node -> includeAboveWatermark || !isAboveWatermark(node.getId()))
         .toList();
   }

@@ -63,7 +63,7 @@ final class MembershipRules {
     }
     Replica replaced = Collections.max(voters, getRemovalOrder());
     int majority = state.partition().layout().getMajority(observation.bucket());
-    if (isDeadAndDraining(replaced) && countRemainingVoters(replaced) + 1 < majority) {
+    if (isDeadAndEvacuating(replaced) && countRemainingVoters(replaced) + 1 < majority) {
       // Replay removes no voter before a majority is complete (S9), so the voters must grow first.
       return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
     }
@@ -142,7 +142,7 @@ final class MembershipRules {
       return catchingUp.stream()
           .filter(
               replica ->
-                  nodes.isDraining(replica.nodeId())
+                  nodes.isEvacuating(replica.nodeId())
                       || nodes.isExpired(replica.nodeId())
                       || (nodes.hasExceededFailureTimeout(replica)
                           && (!needsReplica || chooseNode().isPresent())))
@@ -157,7 +157,7 @@ final class MembershipRules {
     Optional<StorageNode> newNode = needsReplica ? chooseNode() : Optional.empty();
     if (newNode.isEmpty() && voters.size() > replicationFactor && state.isEmptyTablet()) {
       // The voters cannot grow to a live majority. A gone one has no rows, and only raises it.
-      Optional<Replica> gone = voters.stream().filter(this::isDeadAndDraining).findFirst();
+      Optional<Replica> gone = voters.stream().filter(this::isDeadAndEvacuating).findFirst();
       if (gone.isPresent()) {
         return gone.map(Demote::new);
       }
@@ -184,7 +184,7 @@ final class MembershipRules {
                 .allMatch(state::hasLiveRedoLog);
     return hasSpareCopy
         ? voters.stream()
-            .filter(voter -> isOutdated(voter) && !nodes.isDraining(voter.nodeId()))
+            .filter(voter -> isOutdated(voter) && !nodes.isEvacuating(voter.nodeId()))
             .findFirst()
             .map(Remove::new)
         : Optional.empty();
@@ -195,7 +195,7 @@ final class MembershipRules {
   }
 
   private boolean needsReplacement(Replica voter) {
-    return nodes.isDraining(voter.nodeId())
+    return nodes.isEvacuating(voter.nodeId())
         || nodes.hasExceededFailureTimeout(voter)
         || isOutdated(voter);
   }
@@ -208,14 +208,14 @@ final class MembershipRules {
   }
 
   /** Returns whether the node of {@code voter} is dead, and is not expected to return. */
-  private boolean isDeadAndDraining(Replica voter) {
-    return !nodes.isAlive(voter.nodeId()) && nodes.isDraining(voter.nodeId());
+  private boolean isDeadAndEvacuating(Replica voter) {
+    return !nodes.isAlive(voter.nodeId()) && nodes.isEvacuating(voter.nodeId());
   }
 
   /** Counts the voters other than {@code removed} that are not gone. */
   private long countRemainingVoters(Replica removed) {
     return tablet.getVoters().stream()
-        .filter(voter -> !voter.equals(removed) && !isDeadAndDraining(voter))
+        .filter(voter -> !voter.equals(removed) && !isDeadAndEvacuating(voter))
         .count();
   }
 

@@ -5,20 +5,20 @@ import io.yardmaster.metadata.TabletLayout;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongPredicate;
 
-/** Which nodes were alive, draining or retained when a scan began. Immutable. */
+/** Which nodes were alive, evacuating or retained when a scan began. Immutable. */
 final class NodeStates {
   private final LongSet liveNodeIds;
-  private final LongSet drainingNodeIds;
+  private final LongSet evacuatingNodeIds;
   private final LongSet retainedNodeIds;
 
-  /** The nodes that are alive and not draining. */
+  /** The nodes that are alive and not evacuating. */
   private final int destinationCount;
 
-  NodeStates(LongSet liveNodeIds, LongSet drainingNodeIds, LongSet retainedNodeIds) {
+  NodeStates(LongSet liveNodeIds, LongSet evacuatingNodeIds, LongSet retainedNodeIds) {
     this.liveNodeIds = liveNodeIds;
-    this.drainingNodeIds = drainingNodeIds;
+    this.evacuatingNodeIds = evacuatingNodeIds;
     this.retainedNodeIds = retainedNodeIds;
-    destinationCount = Sets.difference(liveNodeIds, drainingNodeIds).size();
+    destinationCount = Sets.difference(liveNodeIds, evacuatingNodeIds).size();
   }
 
   /**
@@ -33,13 +33,13 @@ final class NodeStates {
 
   boolean hasSameState(NodeStates other, long nodeId) {
     return liveNodeIds.contains(nodeId) == other.liveNodeIds.contains(nodeId)
-        && drainingNodeIds.contains(nodeId) == other.drainingNodeIds.contains(nodeId)
+        && evacuatingNodeIds.contains(nodeId) == other.evacuatingNodeIds.contains(nodeId)
         && retainedNodeIds.contains(nodeId) == other.retainedNodeIds.contains(nodeId);
   }
 
-  private boolean isDraining(TabletLayout layout, int bucket, int slot) {
+  private boolean isEvacuating(TabletLayout layout, int bucket, int slot) {
     long nodeId = layout.getNodeId(slot);
-    return drainingNodeIds.contains(nodeId)
+    return evacuatingNodeIds.contains(nodeId)
         || blocksMajority(nodeId, layout, bucket, retainedNodeIds::contains);
   }
 
@@ -47,7 +47,7 @@ final class NodeStates {
   boolean lacksVoter(TabletLayout layout, int bucket, int replicationFactor) {
     int voterCount = 0;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
-      voterCount += layout.isVoting(slot) && !isDraining(layout, bucket, slot) ? 1 : 0;
+      voterCount += layout.isVoting(slot) && !isEvacuating(layout, bucket, slot) ? 1 : 0;
     }
     return voterCount < replicationFactor;
   }
@@ -61,13 +61,13 @@ final class NodeStates {
     int freeDestinationCount = destinationCount;
     for (int slot = layout.getFirstReplicaIndex(bucket); slot < layout.getEndSlot(bucket); slot++) {
       boolean isAlive = liveNodeIds.contains(layout.getNodeId(slot));
-      boolean isDraining = isDraining(layout, bucket, slot);
+      boolean isEvacuating = isEvacuating(layout, bucket, slot);
       // A replica cannot catch up on a dead node, and an adoption can leave thousands there.
-      if (!layout.isWritable(slot) || (!layout.isVoting(slot) && (isAlive || isDraining))) {
+      if (!layout.isWritable(slot) || (!layout.isVoting(slot) && (isAlive || isEvacuating))) {
         return true;
       }
-      remainingReplicaCount += isDraining ? 0 : 1;
-      freeDestinationCount -= isAlive && !isDraining ? 1 : 0;
+      remainingReplicaCount += isEvacuating ? 0 : 1;
+      freeDestinationCount -= isAlive && !isEvacuating ? 1 : 0;
     }
     return layout.getEndSlot(bucket) - layout.getFirstReplicaIndex(bucket) > replicationFactor
         || (remainingReplicaCount < replicationFactor && freeDestinationCount > 0);

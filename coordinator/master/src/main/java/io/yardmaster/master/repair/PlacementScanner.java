@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 
 /**
  * Scans the image off the event loop for what no report shows: unfinished replica changes, replicas
- * on nodes that are draining, and imbalance. It drops decommissioned nodes once empty.
+ * on nodes that are evacuating, and imbalance. It drops decommissioned nodes once empty.
  */
 public final class PlacementScanner {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
@@ -69,18 +69,17 @@ public final class PlacementScanner {
     ReplicaIndex index = masterContext.getReplicaIndex();
     MetadataImage image = index.getImage();
     long startNanos = masterContext.nanoTime();
-    LongSet retainedNodeIds = selectNodeIds(image, nodes::isRetained);
     NodeStates nodeStates =
         new NodeStates(
             selectNodeIds(image, nodes::isAlive),
-            selectNodeIds(image, nodes::isDraining),
-            retainedNodeIds);
+            selectNodeIds(image, nodes::isEvacuating),
+            selectNodeIds(image, nodes::isRetained));
     Optional<Rebalancer.ClusterView> rebalancerView =
         Optional.of(
                 new Rebalancer.ClusterView(
                     index,
                     placer.listCandidates(true),
-                    retainedNodeIds,
+                    selectNodeIds(image, id -> nodes.isRetained(id) || nodes.isDrained(id)),
                     placer.listMoveDestinations(),
                     placer.listSaturatedNodeIds(),
                     placer.listExhaustedNodeIds(),

@@ -56,8 +56,8 @@ final class Rebalancer {
   /**
    * What the master knew when the round began.
    *
-   * @param liveNodes the nodes that are alive and not draining
-   * @param retainedNodeIds the dead nodes that keep their replicas, because their zone is lost
+   * @param liveNodes the nodes that are alive and not evacuating
+   * @param retainedNodeIds the drained nodes, and the dead ones that keep their replicas
    * @param destinations the live nodes that have room on their disks
    * @param saturatedNodeIds the destinations that take a replica only to relieve a full disk
    * @param exhaustedNodeIds the live nodes that probably cannot take a replica even then

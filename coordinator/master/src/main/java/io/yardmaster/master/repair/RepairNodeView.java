@@ -58,9 +58,9 @@ final class RepairNodeView implements TabletState.NodeView {
   }
 
   @Override
-  public boolean isDraining(long nodeId) {
+  public boolean isEvacuating(long nodeId) {
     Partition partition = context.masterContext().getImage().partitions().get(key.partitionId());
-    return context.nodes().isDraining(nodeId)
+    return context.nodes().isEvacuating(nodeId)
         || (move != null && move.sourceNodeId() == nodeId)
         || (partition != null
             && NodeStates.blocksMajority(
@@ -105,7 +105,7 @@ final class RepairNodeView implements TabletState.NodeView {
     return placer.isAboveWatermark(nodeId)
         && !isPlanned
         && placer
-            .chooseNode(tablet, /* sizeBytes= */ 0, this::isDraining, this::hasFailedEarlier)
+            .chooseNode(tablet, /* sizeBytes= */ 0, this::isEvacuating, this::hasFailedEarlier)
             .filter(node -> !placer.isAboveWatermark(node.getId()))
             .isPresent();
   }
@@ -114,9 +114,10 @@ final class RepairNodeView implements TabletState.NodeView {
   public Optional<StorageNode> chooseNode(Tablet tablet, long sizeBytes) {
     ReplicaPlacer placer = context.placer();
     return move == null
-        ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
+        ? placer.chooseNode(tablet, sizeBytes, this::isEvacuating, this::hasFailedEarlier)
         : Optional.of(move.destination())
             .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
+            .filter(node -> !context.nodes().isDrained(node.getId()))
             .filter(node -> placer.admitMove(move.sourceNodeId(), node, sizeBytes));
   }
 

@@ -46,7 +46,7 @@ record TabletState(
     boolean isExpired(long nodeId);
 
     /** Returns whether this tablet's replica should leave the node. */
-    boolean isDraining(long nodeId);
+    boolean isEvacuating(long nodeId);
 
     /** Returns whether the repairs of {@code replica} have failed for long enough to replace it. */
     boolean hasExceededFailureTimeout(Replica replica);

@@ -63,12 +63,12 @@ class IncrementalScanTest {
   void findsTheSameMisplacedTabletsAsANewFinder() {
     MisplacedTabletFinder finder = new MisplacedTabletFinder();
     LongSet liveNodeIds = LongOpenHashSet.toSet(LongStream.rangeClosed(1, NODE_COUNT));
-    LongSet drainingNodeIds = new LongOpenHashSet();
+    LongSet evacuatingNodeIds = new LongOpenHashSet();
     LongSet retainedNodeIds = new LongOpenHashSet();
     int findingCount = 0;
     for (MetadataImage image : images) {
       LongSet changedIds =
-          List.of(liveNodeIds, drainingNodeIds, retainedNodeIds).get(random.nextInt(3));
+          List.of(liveNodeIds, evacuatingNodeIds, retainedNodeIds).get(random.nextInt(3));
       long nodeId = random.nextLong(1, NODE_COUNT + 1);
       if (!changedIds.remove(nodeId)) {
         changedIds.add(nodeId);
@@ -76,7 +76,7 @@ class IncrementalScanTest {
       NodeStates states =
           new NodeStates(
               new LongOpenHashSet(liveNodeIds),
-              new LongOpenHashSet(drainingNodeIds),
+              new LongOpenHashSet(evacuatingNodeIds),
               new LongOpenHashSet(retainedNodeIds));
       ReplicaIndex index = stateMachine.getReplicaIndex(image);
 

@@ -63,6 +63,7 @@ final class RemoteFragment {
   private @Nullable StoredPlan storedPlan;
   private int replyCount;
   private boolean probing;
+  private @Nullable Runnable onStreamEnd;
 
   RemoteFragment(DispatchServices services, FragmentGroup group, int fragmentId, NodeScan scan) {
     this.services = services;
@@ -171,6 +172,7 @@ final class RemoteFragment {
     pending = false;
     permit.release();
     mergePermit.release();
+    endStream();
     if (running) {
       running = false;
       CancelQueryRequest.Builder cancel =
@@ -264,12 +266,23 @@ final class RemoteFragment {
       if (running) {
         permit.beginPause();
         mergePermit.beginPause();
+        if (onStreamEnd == null) {
+          onStreamEnd = services.topology().getScanMeter().beginStream(scan.nodeId());
+        }
       } else {
+        endStream();
         permit.release();
         mergePermit.release();
       }
       recordStatistics(page);
       pageHandler.accept(page);
+    }
+  }
+
+  private void endStream() {
+    if (onStreamEnd != null) {
+      onStreamEnd.run();
+      onStreamEnd = null;
     }
   }
 
@@ -309,6 +322,7 @@ final class RemoteFragment {
   }
 
   private void handleRefusal(Reply reply) {
+    endStream();
     // A duplicated request can leave an execution behind that nobody reads.
     running = reply.getStatus() == Status.FRAGMENT_EXISTS;
     String reason = reply.getStatus() + ", " + reply.getMessage();

@@ -68,6 +68,24 @@ class ReplicaAffinityTest {
         .noneMatch(request -> deadNodeIds.contains(request.getNodeId()));
   }
 
+  @Test
+  void readsDrainedNodesOnlyIfNoOtherHasTheTablet() {
+    warehouse.setRowCountStatistics(BUCKET_COUNT * 20_000);
+    List<Long> drainedNodeIds = List.of(1L, 3L);
+    drainedNodeIds.forEach(warehouse::drainNode);
+
+    runLookUps();
+
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .isNotEmpty()
+        .noneMatch(request -> drainedNodeIds.contains(request.getNodeId()));
+
+    warehouse.getImage().nodes().keySet().forEach(warehouse::drainNode);
+    runLookUps();
+
+    assertThat(countReadReplicas()).isEqualTo(BUCKET_COUNT);
+  }
+
   private void runLookUps() {
     for (int id = 0; id < 100; id++) {
       fixture.runQuery(Plans.scanTable(events, Plans.compareColumn(TestWarehouse.ID, "equal", id)));

@@ -242,6 +242,10 @@ public final class TestWarehouse {
                         .withNextVersionVisible(PartitionStatistics.ofRowCount(addedRowCount))));
   }
 
+  public void drainNode(long nodeId) {
+    nodes = nodes.plus(nodeId, nodes.get(nodeId).toBuilder().setDrained(true).build());
+  }
+
   /** Replaces all replicas of a partition with one on {@code nodeId}. */
   public void moveReplicas(long partitionId, long nodeId) {
     Partition partition = getImage().getPartition(partitionId);

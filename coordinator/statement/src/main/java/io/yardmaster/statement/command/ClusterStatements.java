@@ -1,30 +1,34 @@
 package io.yardmaster.statement.command;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.yardmaster.sql.Syntax.decodeString;
+import static io.yardmaster.statement.support.NodeSelector.RACK_PROPERTY;
+import static io.yardmaster.statement.support.NodeSelector.ZONE_PROPERTY;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.net.HostAndPort;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
+import io.yardmaster.common.Setting;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.CancelDrainContext;
 import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;
+import io.yardmaster.sql.grammar.SqlParser.ChangeNodeAddressContext;
 import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
-import io.yardmaster.sql.grammar.SqlParser.DecommissionZoneContext;
 import io.yardmaster.sql.grammar.SqlParser.DiscardLostRowsContext;
+import io.yardmaster.sql.grammar.SqlParser.DrainNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.FinalizeCutOverContext;
 import io.yardmaster.sql.grammar.SqlParser.ModifyNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.NodeSelectionContext;
 import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
 import io.yardmaster.sql.grammar.SqlParser.SetFeatureLevelContext;
 import io.yardmaster.sql.grammar.SqlParser.StringListContext;
@@ -32,17 +36,19 @@ import io.yardmaster.sql.grammar.SqlParser.TransferMasterContext;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.NodeSelector;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.tree.TerminalNode;
 
-/** ALTER SYSTEM, CANCEL DECOMMISSION, ADMIN REPAIR and ADMIN DISCARD. */
+/** ALTER SYSTEM, CANCEL DECOMMISSION, CANCEL DRAIN, ADMIN REPAIR and ADMIN DISCARD. */
 public final class ClusterStatements {
-  private static final String RACK_PROPERTY = "tag.rack";
-  private static final String ZONE_PROPERTY = "tag.zone";
+  private static final String DISABLE_QUERY_PROPERTY = "disable_query";
+  private static final Setting<Duration> REPAIR_DELAY =
+      Setting.ofDuration("POSTPONE REPAIR FOR", "", "How long dead nodes keep their replicas.");
   private static final Pattern ZONE_NAME = Pattern.compile("[\\w.-]{0,64}");
 
   private final StatementContext context;
@@ -69,10 +75,13 @@ public final class ClusterStatements {
                       Command.DropNodes.newBuilder()
                           .addAllAddresses(resolveNodes(drop.stringList()))));
       case DecommissionNodesContext decommission ->
-          decommissionNodes(resolveNodes(decommission.stringList()), decommission.cancel != null);
-      case DecommissionZoneContext decommission ->
           decommissionNodes(
-              resolveZone(decodeString(decommission.stop)), decommission.cancel != null);
+              resolveNodes(decommission.nodeSelection()), decommission.cancel != null);
+      case DrainNodesContext drain -> drainNodes(drain);
+      case CancelDrainContext cancel ->
+          context.executeCommand(
+              createDrainCommand(resolveNodes(cancel.nodeSelection()), /* cancels= */ true));
+      case ChangeNodeAddressContext change -> new NodeAddressChange(context).changeAddress(change);
       case FinalizeCutOverContext _ ->
           context.executeCommand(
               Command.newBuilder()
@@ -152,9 +161,38 @@ public final class ClusterStatements {
         Command.ModifyNodes.newBuilder().addAllAddresses(resolveNodes(statement.stringList()));
     Optional.ofNullable(properties.remove(RACK_PROPERTY)).ifPresent(command::setRack);
     removeZone(properties).ifPresent(command::setZone);
+    String disablesQuery = properties.remove(DISABLE_QUERY_PROPERTY);
     refuseOtherTags(properties);
     context.getImage().requireFeature(Feature.ZONES, "ALTER SYSTEM MODIFY BACKEND");
-    context.executeCommand(Command.newBuilder().setModifyNodes(command));
+    Command.Builder change = Command.newBuilder().setModifyNodes(command);
+    if (disablesQuery != null) {
+      boolean drains =
+          Setting.ofBoolean(DISABLE_QUERY_PROPERTY, false, "Drains the nodes.")
+              .parseValue(disablesQuery);
+      change =
+          Command.newBuilder()
+              .addSteps(change)
+              .addSteps(createDrainCommand(command.getAddressesList(), /* cancels= */ !drains));
+    }
+    context.executeCommand(change);
+  }
+
+  private void drainNodes(DrainNodesContext statement) {
+    Command.Builder command =
+        createDrainCommand(resolveNodes(statement.nodeSelection()), /* cancels= */ false);
+    if (statement.delay != null) {
+      command
+          .getDrainNodesBuilder()
+          .setRepairDelayMillis(REPAIR_DELAY.parseValue(decodeString(statement.delay)).toMillis());
+    }
+    context.executeCommand(command);
+  }
+
+  private Command.Builder createDrainCommand(List<String> addresses, boolean cancels) {
+    context.getImage().requireFeature(Feature.NODE_MAINTENANCE, "Draining a backend");
+    return Command.newBuilder()
+        .setDrainNodes(
+            Command.DrainNodes.newBuilder().addAllAddresses(addresses).setCancel(cancels));
   }
 
   /** A master of an earlier release would ignore the zone, so the level is checked here too. */
@@ -187,45 +225,17 @@ public final class ClusterStatements {
                     .setCancel(cancels)));
   }
 
-  private List<String> resolveZone(String zone) {
-    List<String> addresses =
-        context.getImage().nodes().values().stream()
-            .filter(node -> !zone.isEmpty() && node.getZone().equals(zone))
-            .map(StorageNode::getAddress)
-            .toList();
-    if (addresses.isEmpty()) {
-      throw new YardmasterException(
-          ErrorCode.OBJECT_NOT_FOUND, "No backend has %s='%s'".formatted(ZONE_PROPERTY, zone));
-    }
-    return addresses;
+  private List<String> resolveNodes(StringListContext list) {
+    return Lists.transform(
+        new NodeSelector(context.getImage()).selectNodes(list), StorageNode::getAddress);
   }
 
-  /** A node is named by its address or by its id. */
-  private List<String> resolveNodes(StringListContext list) {
-    return list.STRING_LITERAL().stream()
-        .map(TerminalNode::getSymbol)
-        .map(
-            literal -> {
-              Long nodeId = Longs.tryParse(decodeString(literal));
-              return nodeId == null
-                  ? decodeAddress(literal)
-                  : context.getImage().getNode(nodeId).getAddress();
-            })
-        .toList();
+  private List<String> resolveNodes(NodeSelectionContext selection) {
+    return Lists.transform(
+        new NodeSelector(context.getImage()).selectNodes(selection), StorageNode::getAddress);
   }
 
   private static String decodeAddress(Token literal) {
-    String text = decodeString(literal).strip();
-    try {
-      HostAndPort address = HostAndPort.fromString(text).requireBracketsForIPv6();
-      checkArgument(
-          address.getPortOrDefault(0) > 0 && address.getHost().matches("[\\w.:-]{1,253}"));
-      return address.toString();
-    } catch (IllegalArgumentException e) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid address '%s': expected host:port".formatted(text),
-          e);
-    }
+    return NodeSelector.normalizeAddress(decodeString(literal));
   }
 }

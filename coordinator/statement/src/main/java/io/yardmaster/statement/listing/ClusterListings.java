@@ -36,10 +36,12 @@ import io.yardmaster.sql.grammar.SqlParser.ShowNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowPartitionsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowReplicaDistributionContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowReplicasContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowStopSafetyContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTabletContext;
 import io.yardmaster.statement.definition.TablePrinter;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.NodeSelector;
 import io.yardmaster.statement.support.Tables;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +75,10 @@ public final class ClusterListings {
     return switch (syntax) {
       case ShowNodesContext _ -> listNodes();
       case ShowCoordinatorsContext _ -> listCoordinators();
+      case ShowStopSafetyContext show ->
+          new StopSafetyListing(
+                  context, new NodeSelector(context.getImage()).selectNodes(show.nodeSelection()))
+              .createListing();
       case ShowJobsContext _ -> JobListing.listJobs(context);
       case ShowPartitionsContext show -> {
         Table table = getTable(show.qualifiedName());
@@ -121,6 +127,10 @@ public final class ClusterListings {
         .addText("ErrMsg", row -> row.status().getError())
         .addText("Load", row -> formatRate(loads.getOrDefault(row.node().getId(), 0f)))
         .addText("Zone", row -> row.node().getZone())
+        .addText("Drained", row -> row.node().getDrained())
+        .addText(
+            "RepairPostponedUntil",
+            row -> Formats.formatTime(row.node().getRepairPostponedUntilMillis(), context))
         .build(
             () ->
                 context.getImage().nodes().values().stream()

@@ -36,7 +36,7 @@ record ReplicaReport(
     Optional<ReplicaInfo> info) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int MAX_TABLETS_PER_ROUND = 4_096;
+  static final int MAX_TABLETS_PER_ROUND = 4_096;
 
   /** For the requests, replies and reports of three replicas. */
   private static final long HEAP_BYTES_PER_TABLET = 2 << 10;
@@ -49,24 +49,31 @@ record ReplicaReport(
             .max()
             .orElse(1);
     int partitionsPerRound = Math.ceilDiv(MAX_TABLETS_PER_ROUND, maxBucketCount);
-    context
-        .getParseTreeMemory()
-        .reserveBytes(
-            ResourceGroup.RETAINED_PARSE_TREES,
-            HEAP_BYTES_PER_TABLET
-                * maxBucketCount
-                * Math.min(partitionsPerRound, partitions.size()));
+    reserveMemory((long) maxBucketCount * Math.min(partitionsPerRound, partitions.size()), context);
     Set<Long> failedNodeIds = new HashSet<>();
     return Listing.flatMapLazily(
         Lists.partition(partitions, partitionsPerRound).stream(),
-        round -> fetchRound(round, failedNodeIds, context).stream());
+        round ->
+            fetchRound(
+                PlacedReplica.listReplicas(round), context.getImage(), failedNodeIds, context)
+                .stream());
   }
 
-  /** Asks the nodes concurrently, with one call each. */
-  private static List<ReplicaReport> fetchRound(
-      List<Partition> partitions, Set<Long> failedNodeIds, StatementContext context) {
-    MetadataImage image = context.getImage();
-    List<PlacedReplica> placements = PlacedReplica.listReplicas(partitions);
+  /** Reserves the heap for rounds of {@code tabletCount} tablets, until the statement ends. */
+  static void reserveMemory(long tabletCount, StatementContext context) {
+    context
+        .getParseTreeMemory()
+        .reserveBytes(ResourceGroup.RETAINED_PARSE_TREES, HEAP_BYTES_PER_TABLET * tabletCount);
+  }
+
+  /**
+   * Asks the nodes concurrently, with one call each. It skips and extends {@code failedNodeIds}.
+   */
+  static List<ReplicaReport> fetchRound(
+      List<PlacedReplica> placements,
+      MetadataImage image,
+      Set<Long> failedNodeIds,
+      StatementContext context) {
     ReplicaFetcher fetcher =
         new ReplicaFetcher(context.getCluster(), image, TIMEOUT, /* includesRowsets= */ false);
     Map<Long, CompletableFuture<Optional<List<ReplicaInfo>>>> calls = new HashMap<>();
@@ -96,6 +103,15 @@ record ReplicaReport(
 
   @Nullable Number findNumber(Function<ReplicaInfo, Number> accessor) {
     return info.map(accessor).orElse(null);
+  }
+
+  ReplicaReport withWrites(List<UnfinishedWrite> writes) {
+    return new ReplicaReport(placement, writes, nodeAnswered, info);
+  }
+
+  /** Returns whether the replica has the visible version and every unfinished write. */
+  boolean isCurrent() {
+    return getStatus().equals("OK");
   }
 
   boolean isBad() {

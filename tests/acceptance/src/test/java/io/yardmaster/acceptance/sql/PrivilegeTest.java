@@ -69,6 +69,10 @@ class PrivilegeTest {
       ALTER SYSTEM DROP BACKEND 'unused'
       ALTER SYSTEM DECOMMISSION BACKEND 'unused'
       ALTER SYSTEM DECOMMISSION ZONE 'unused'
+      ALTER SYSTEM DRAIN RACK 'unused' POSTPONE REPAIR FOR '1h'
+      CANCEL DRAIN RACK 'unused'
+      ALTER SYSTEM MODIFY BACKEND 'unused' HOSTNAME 'unused'
+      SHOW STOP SAFETY FOR RACK 'unused'
       ALTER SYSTEM MODIFY BACKEND 'unused' SET ('tag.zone' = 'a')
       ALTER SYSTEM ADD FOLLOWER 'unused'
       ALTER SYSTEM TRANSFER MASTER TO 'unused'

@@ -1,0 +1,128 @@
+package io.yardmaster.simulator.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.Settings;
+import io.yardmaster.master.context.MasterSettings;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.simulator.node.NodeHost;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Placement and repair while a node is drained. The grace period is 1 s. */
+class DrainTest extends ScriptedFixture {
+  private static final Duration REPAIR_DELAY = Duration.ofMinutes(3);
+  private static final int BUCKET_COUNT = 24;
+
+  @BeforeEach
+  @Override
+  void createTablet() {}
+
+  @Override
+  Settings createSettings() {
+    return super.createSettings()
+        .with(MasterSettings.MAX_CONCURRENT_MOVES, "32")
+        .with(MasterSettings.PLACEMENT_GROUP_SIZE, "1");
+  }
+
+  @Test
+  void placesAndMovesNoReplicaOntoDrainedNodeUntilCancelled() {
+    NodeHost drained = Stream.generate(this::addNode).limit(4).toList().getFirst();
+    drainNode(drained, Command.DrainNodes.newBuilder());
+
+    createTableOnExistingNodes(3, BUCKET_COUNT);
+    assertLoadBecomesVisible();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(hasReplica(drained)).isFalse();
+
+    drainNode(drained, Command.DrainNodes.newBuilder().setCancel(true));
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(hasReplica(drained)).isTrue();
+  }
+
+  @Test
+  void placesOnDrainedNodeIfTooFewOthersExist() {
+    NodeHost drained = Stream.generate(this::addNode).limit(3).toList().getFirst();
+    drainNode(drained, Command.DrainNodes.newBuilder());
+
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+
+    assertThat(hasReplica(drained)).isTrue();
+    assertLoadBecomesVisible();
+  }
+
+  @Test
+  void postponesRepairAcrossRestartsUntilTheStatedTime() {
+    NodeHost stopped = stopNodeWithPostponedRepair();
+
+    restartCoordinators();
+    assertLoadBecomesVisible();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(hasReplica(stopped)).isTrue();
+    assertThat(getRepairStatus().getFinishedCloneCount()).isZero();
+
+    scheduler.runFor(REPAIR_DELAY);
+
+    assertThat(hasReplica(stopped)).isFalse();
+  }
+
+  @Test
+  void repairsOnceDrainIsCancelled() {
+    NodeHost stopped = stopNodeWithPostponedRepair();
+
+    drainNode(stopped, Command.DrainNodes.newBuilder().setCancel(true));
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(hasReplica(stopped)).isFalse();
+  }
+
+  @Test
+  void catchesUpNodeThatReturnsWhileDrained() {
+    NodeHost stopped = stopNodeWithPostponedRepair();
+    assertLoadBecomesVisible();
+
+    stopped.startIfDead();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(hasReplica(stopped)).isTrue();
+    assertThat(countVisibleRows()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void restoresMajorityIfAnotherNodeDiesDuringPostponement() {
+    NodeHost stopped = stopNodeWithPostponedRepair();
+
+    voters.getLast().getProcess().kill();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertLoadBecomesVisible();
+    assertThat(hasReplica(stopped)).isTrue();
+  }
+
+  private NodeHost stopNodeWithPostponedRepair() {
+    super.createTablet();
+    addNode();
+    NodeHost node = voters.getFirst();
+    drainNode(node, Command.DrainNodes.newBuilder().setRepairDelayMillis(REPAIR_DELAY.toMillis()));
+    node.getProcess().kill();
+    scheduler.runFor(SETTLE_TIME);
+    return node;
+  }
+
+  private void drainNode(NodeHost node, Command.DrainNodes.Builder command) {
+    executeCommand(Command.newBuilder().setDrainNodes(command.addAddresses(node.getAddress())));
+  }
+
+  private boolean hasReplica(NodeHost node) {
+    return cluster.getCommittedImage().nodes().values().stream()
+        .filter(candidate -> candidate.getAddress().equals(node.getAddress()))
+        .map(StorageNode::getId)
+        .anyMatch(getPartition().layout()::hasReplicaOn);
+  }
+}
