@@ -18,10 +18,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares ReadIndex rounds between callers (S8). A caller never joins a round that has started,
  * because that round's index may predate a write that the caller has seen acknowledged. So all
- * callers that arrive during one round form a batch, and the next round serves it. Thread-safe.
+ * callers that arrive during one round form a batch, and the next round serves it. That round starts
+ * early if the previous one is slow. Thread-safe.
  */
 public final class ReadBarrier implements LeadershipListener {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
+
+  /** Without overlapping rounds, a caller waits for one and a half. See journal/read-barrier.md. */
+  private static final Duration MIN_OVERLAP_AGE = Duration.ofMillis(5);
+
+  /** Bounds the requests to a leader that does not answer. */
+  private static final int MAX_OVERLAPPING_ROUND_COUNT = 16;
 
   /** A round this old is repeated beside itself, in case its messages were lost. */
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -139,7 +146,7 @@ public final class ReadBarrier implements LeadershipListener {
     }
   }
 
-  /** Fails the batches that have timed out, and repeats a round that has failed or stalled. */
+  /** Fails the batches that have timed out, and starts a round if the last has failed or is slow. */
   private synchronized void checkTimeouts() {
     checkScheduled = false;
     long nowNanos = eventLoop.nanoTime();
@@ -153,10 +160,19 @@ public final class ReadBarrier implements LeadershipListener {
                   .formatted(timeout.toMillis(), lastFailure));
       eventLoop.execute(() -> batch.result().completeExceptionally(failure));
     }
-    if (currentRound == null || nowNanos - currentRound.startNanos() >= ROUND_TIMEOUT.toNanos()) {
+    if (currentRound == null
+        || nowNanos - currentRound.startNanos() >= getMinRoundAge().toNanos()) {
       startRound();
     }
     scheduleCheck();
+  }
+
+  /** Returns the age of the current round from which another starts beside it. */
+  private Duration getMinRoundAge() {
+    boolean hasUnservedBatch = openBatch.get() != null;
+    return hasUnservedBatch && batches.size() <= MAX_OVERLAPPING_ROUND_COUNT
+        ? MIN_OVERLAP_AGE
+        : ROUND_TIMEOUT;
   }
 
   private static YardmasterException createClosedFailure() {

@@ -54,6 +54,40 @@ class ReadBarrierTest {
   }
 
   @Test
+  void startsRoundBesideSlowOneOnlyForNewCallers() {
+    CompletableFuture<Void> first = barrier.awaitBarrier();
+    eventLoop.runTimerAfter(Duration.ofMillis(10));
+    assertThat(rounds).hasSize(1);
+
+    CompletableFuture<Void> second = barrier.awaitBarrier();
+    eventLoop.runTimerAfter(Duration.ofMillis(10));
+    CompletableFuture<Void> third = barrier.awaitBarrier();
+    assertThat(rounds).hasSize(2);
+
+    rounds.get(0).complete(null);
+    assertThat(first).isCompleted();
+    assertThat(second).isNotDone();
+
+    rounds.get(1).complete(null);
+    assertThat(second).isCompleted();
+    assertThat(third).isNotDone();
+  }
+
+  @Test
+  void boundsRoundsWhileLeaderDoesNotAnswer() {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int index = 0; index < 90; index++) {
+      results.add(barrier.awaitBarrier());
+      eventLoop.runTimerAfter(Duration.ofMillis(10));
+    }
+    assertThat(rounds).hasSize(16);
+
+    rounds.get(15).complete(null);
+    rounds.get(16).complete(null);
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompleted());
+  }
+
+  @Test
   void repeatsFailedRoundsUntilTimeout() {
     CompletableFuture<Void> result = barrier.awaitBarrier();
 
