@@ -29,7 +29,8 @@ estimates the table's rate as its own times the number of coordinators, so no ca
 is reasoned, not tuned: it is half of the 6.7 versions a second that 48 buckets get on 15 nodes.
 
 On machines of 8 cores that rate was too high. At a third of the target, the hottest table's only owner sent twice as much as its peers, and the slowest loads spent 5 s in `forward` ([run](many-machines.md#third-run-with-owners-of-cached-queries)).
-So an owner now also takes at most 12 MiB/s for each of its cores, which is about a third of its CPU time. Nothing changes from 16 cores on.
+So an owner also takes a limited rate for each of its cores. With 12 MiB/s, the hottest owner [at half of the target](many-machines.md#fourth-run-the-targets-size) still sent 257 MB/s, about all that its link carried, and its table fell behind in the peak.
+The limit is now 6 MiB/s, which changes nothing from 32 cores on.
 
 ## Measurements
 

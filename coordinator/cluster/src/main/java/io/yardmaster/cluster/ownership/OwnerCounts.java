@@ -14,10 +14,10 @@ final class OwnerCounts {
   private static final int FULL_GROUPS_PER_SECOND = 3;
 
   /**
-   * Receiving and grouping these rows, and sending them to three replicas, takes about a third of a
-   * core.
+   * An owner sends three to four times its rows' bytes. At twice this rate, those writes filled the
+   * network link of a machine of 8 cores.
    */
-  private static final long BYTES_PER_CORE_SECOND = 12 << 20;
+  private static final long BYTES_PER_CORE_SECOND = 6 << 20;
 
   private static final double AVERAGING_NANOS = (double) Duration.ofSeconds(4).toNanos();
   private static final int MAX_TABLE_COUNT = 1_000;

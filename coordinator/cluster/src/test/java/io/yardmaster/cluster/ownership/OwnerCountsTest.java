@@ -24,7 +24,7 @@ class OwnerCountsTest {
   void addsOwnersSoonerOnSmallMachines() {
     counts = new OwnerCounts(/* coreCount= */ 8);
 
-    assertThat(sendLoads(1, 50, 3)).isEqualTo(2);
+    assertThat(sendLoads(1, 40, 3)).isEqualTo(3);
   }
 
   @Test

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares ReadIndex rounds between callers (S8). A caller never joins a round that has started,
  * because that round's index may predate a write that the caller has seen acknowledged. So all
- * callers that arrive during one round form a batch, and the next round serves it. That round starts
- * early if the previous one is slow. Thread-safe.
+ * callers that arrive during one round form a batch, and the next round serves it. That round
+ * starts early if the previous one is slow. Thread-safe.
  */
 public final class ReadBarrier implements LeadershipListener {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
@@ -146,7 +146,9 @@ public final class ReadBarrier implements LeadershipListener {
     }
   }
 
-  /** Fails the batches that have timed out, and starts a round if the last has failed or is slow. */
+  /**
+   * Fails the batches that have timed out, and starts a round if the last has failed or is slow.
+   */
   private synchronized void checkTimeouts() {
     checkScheduled = false;
     long nowNanos = eventLoop.nanoTime();
