@@ -48,6 +48,7 @@ public final class RequestLog {
   private long refusalCount;
   private long connectionFailureCount;
   private final LongAdder rowCount = new LongAdder();
+  private final LongAdder backlogAnswerCount = new LongAdder();
 
   public RequestLog() {
     this(Optional.empty());
@@ -93,6 +94,15 @@ public final class RequestLog {
   /** Counts rows that became visible, or that a background reader received. */
   public void recordRows(long count) {
     rowCount.add(count);
+  }
+
+  /** Counts a request that succeeded during the window, but was scheduled before it. */
+  public void recordBacklogAnswer() {
+    backlogAnswerCount.increment();
+  }
+
+  public long getBacklogAnswerCount() {
+    return backlogAnswerCount.sum();
   }
 
   /** Records an attempt that a coordinator answered with an error. */

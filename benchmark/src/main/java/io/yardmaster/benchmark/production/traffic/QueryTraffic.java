@@ -91,12 +91,20 @@ public final class QueryTraffic implements AutoCloseable {
           lagMicros.recordValue((DriverClock.readNanos() - nanos) / 1000);
         }
         for (QueryInstance query : queries) {
-          var _ =
+          CompletableFuture<Boolean> answer =
               sendQuery(
                   stream.name(),
                   query,
                   nanos,
                   isMeasured ? streamLog.getPart(query.template().name()) : unmeasuredLog);
+          if (stream.isBackground() && !isMeasured) {
+            // In an overload, the whole window may pass with the queries of the warm-up.
+            var _ = answer.thenAccept(isAnswered -> {
+              if (isAnswered && schedule.isMeasured(DriverClock.readNanos())) {
+                streamLog.recordBacklogAnswer();
+              }
+            });
+          }
         }
       }
     }
