@@ -27,7 +27,8 @@ public record RequestSummary(
     return new RequestSummary(
         Percentiles.ofTimings(timings),
         timings.size(),
-        (timings.stream().filter(timing -> timing.completedNanos() <= traffic.endNanos()).count() + log.getBacklogAnswerCount())
+        (timings.stream().filter(timing -> timing.completedNanos() <= traffic.endNanos()).count()
+                + log.getBacklogAnswerCount())
             / traffic.durationSeconds(),
         log.getRowCount() / traffic.durationSeconds(),
         timings.stream().filter(timing -> !timing.succeeded()).count(),

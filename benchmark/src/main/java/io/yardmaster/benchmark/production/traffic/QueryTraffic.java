@@ -99,11 +99,13 @@ public final class QueryTraffic implements AutoCloseable {
                   isMeasured ? streamLog.getPart(query.template().name()) : unmeasuredLog);
           if (stream.isBackground() && !isMeasured) {
             // In an overload, the whole window may pass with the queries of the warm-up.
-            var _ = answer.thenAccept(isAnswered -> {
-              if (isAnswered && schedule.isMeasured(DriverClock.readNanos())) {
-                streamLog.recordBacklogAnswer();
-              }
-            });
+            var _ =
+                answer.thenAccept(
+                    isAnswered -> {
+                      if (isAnswered && schedule.isMeasured(DriverClock.readNanos())) {
+                        streamLog.recordBacklogAnswer();
+                      }
+                    });
           }
         }
       }

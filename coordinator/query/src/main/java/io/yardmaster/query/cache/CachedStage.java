@@ -24,6 +24,7 @@ import io.yardmaster.resultcache.store.EntryState;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.store.ScanRate;
 import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.FilterCost;
 import io.yardmaster.resultcache.view.JoinLookup.PartitionStates;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewDefinition;
@@ -129,6 +130,7 @@ public final class CachedStage {
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
         pending = listMisses(awaitMaintainedViews(pending));
       }
+      reader.recordAdmission();
       recordRequests();
     }
     return listMisses(partitions).isEmpty()
@@ -179,6 +181,7 @@ public final class CachedStage {
     List<PartitionRead> pending = partitions;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
       List<PartitionRead> found = awaitMaintainedViews(pending);
+      skipCostlyFilters(found);
       if (tryConsumeStates(stageViews, parts)) {
         answers.clear();
         return;
@@ -193,6 +196,9 @@ public final class CachedStage {
     List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
     boolean awaitsBuilds =
         CacheReader.shouldAwaitBuilds(Lists.transform(misses, partition -> partition.tablets));
+    if (!misses.isEmpty()) {
+      reader.limitSpeculativeBuilds(template.computeShape());
+    }
     if (awaitsBuilds) {
       exchangeHistory(misses);
     }
@@ -204,13 +210,42 @@ public final class CachedStage {
     return found;
   }
 
+  /** Discards the reads of views on which the pulled-up filter costs more than their scans. */
+  private void skipCostlyFilters(List<PartitionRead> selected) {
+    List<PartitionRead> costly = new ArrayList<>();
+    long totalVisitCount = 0;
+    for (PartitionRead partition : selected) {
+      long visitCount =
+          partition.states == null
+              ? 0
+              : partition.getLookup().estimateVisitCount(partition.getViewStates());
+      if (FilterCost.exceedsScan(visitCount, partition.tablets.estimateRowCount())) {
+        costly.add(partition);
+        totalVisitCount += visitCount;
+      }
+    }
+    if (totalVisitCount > FilterCost.ALLOWED_VISIT_COUNT) {
+      for (PartitionRead partition : costly) {
+        reader.revokeSavings(
+            partition
+                .listCandidateDefinitions()
+                .get(requireNonNull(partition.read).candidateIndex()),
+            partition.tablets);
+        partition.skipCandidate();
+      }
+    }
+  }
+
   private void readRemainingPartitions(List<Operator> parts) {
     List<PartitionRead> remaining = listMisses(partitions);
     List<PartitionRead> misses = findStates(remaining, this::getFragment);
     // Before the claims, so that no query waits for one that is itself in a queue.
     resources.admitScans(listScans(misses), scanRate);
+    reader.recordAdmission();
     // While the query was queued, the entries that were missing may have been built.
     var _ = findStates(misses, PartitionRead::listCandidateDefinitions);
+    misses.forEach(partition -> partition.awaitStates(resources.getControl()));
+    skipCostlyFilters(misses);
     misses.forEach(this::computeAnswer);
     remaining = remaining.stream().filter(partition -> partition.states == null).toList();
     misses = listMisses(misses);

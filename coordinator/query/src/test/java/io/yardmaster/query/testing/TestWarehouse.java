@@ -206,19 +206,34 @@ public final class TestWarehouse {
 
   /** Loads rows of small values and some NULLs, as one new version of each partition they touch. */
   public void loadRandomRows(Table table, int rowCount, RandomGenerator random) {
-    loadRows(table, rowCount, column -> createRandomValue(column == ID ? 40 : 9, random), random);
+    loadRows(
+        table, rowCount, _ -> column -> createRandomValue(column == ID ? 40 : 9, random), random);
+  }
+
+  /** Loads rows of 3 days and 20 hubs, whose id and weight are their index. */
+  public void loadDistinctRows(Table table, int rowCount) {
+    long[] moduli = {3, rowCount, 20, rowCount};
+    loadRows(
+        table,
+        rowCount,
+        index -> column -> Vector.of(Types.BIGINT, index % moduli[column]),
+        new Random(1));
   }
 
   /** Loads one row, which has a value for each column. */
   public void loadRow(Table table, @Nullable Long... values) {
-    loadRows(table, 1, column -> Vector.of(Types.BIGINT, (Object) values[column]), new Random(1));
+    loadRows(
+        table, 1, _ -> column -> Vector.of(Types.BIGINT, (Object) values[column]), new Random(1));
   }
 
   private void loadRows(
-      Table table, int rowCount, IntFunction<Vector> valueByColumn, RandomGenerator random) {
+      Table table,
+      int rowCount,
+      IntFunction<IntFunction<Vector>> valuesByRow,
+      RandomGenerator random) {
     Map<Long, Integer> rowCountsByPartitionId = new TreeMap<>();
     for (int index = 0; index < rowCount; index++) {
-      Batch row = Batch.createLazy(1, COLUMN_NAMES.size(), valueByColumn).compact();
+      Batch row = Batch.createLazy(1, COLUMN_NAMES.size(), valuesByRow.apply(index)).compact();
       Partition partition = findPartition(table, row);
       List<Integer> distributionColumns = table.definition().getDistribution().getColumnIdsList();
       int bucketCount = partition.layout().getBucketCount();

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyPredicate(int keyIndex, Evaluator predicate, @Nullable SubstringFilter prefilter)
     implements KeyCondition {
+  // Neighbors in a dictionary share their prefixes, so the samples are many and short.
+  private static final int SAMPLE_COUNT = 32;
+  private static final int SAMPLE_SIZE = 8;
+
   @Override
   public BitSet findRanks(KeyColumn key) {
     BitSet matches = new BitSet();
@@ -34,5 +38,19 @@ public record KeyPredicate(int keyIndex, Evaluator predicate, @Nullable Substrin
       }
     }
     return matches;
+  }
+
+  /** Returns for about how many values of {@code key} the predicate is evaluated. */
+  int estimateCandidateCount(KeyColumn key) {
+    int stride = key.getCardinality() / SAMPLE_COUNT;
+    if (prefilter == null || stride < SAMPLE_SIZE) {
+      return key.getCardinality();
+    }
+    long candidateCount = 0;
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      int start = sample * stride;
+      candidateCount += key.findCandidates(prefilter, start, start + SAMPLE_SIZE).length;
+    }
+    return (int) (candidateCount * stride / SAMPLE_SIZE);
   }
 }

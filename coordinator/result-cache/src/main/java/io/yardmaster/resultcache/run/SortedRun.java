@@ -215,6 +215,10 @@ public final class SortedRun {
     return new SkipScan(keys, sortOrder, firstKeyEnds, groupKeys).findRanges(conditions, rowCount);
   }
 
+  public SearchCost estimateSearchCost(List<? extends KeyCondition> conditions) {
+    return SearchCost.estimate(keys, sortOrder, conditions, rowCount);
+  }
+
   /**
    * Returns an upper bound on the magnitude of the sum of any rows of any value column. It is
    * {@link Long#MAX_VALUE} if the values of several rows cannot be summed in 64 bits.

@@ -42,6 +42,8 @@ final class BuildPolicy {
     }
   }
 
+  final SpeculationLimiter speculationLimiter = new SpeculationLimiter();
+
   private final EntryStore store;
   private final EventLoop clock;
   private final CacheMetrics metrics;

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +59,14 @@ public final class CacheReader implements AutoCloseable {
   private MetadataImage buildImage;
 
   private boolean hasAwaitedBuilds;
+
+  /** Empty unless {@link #limitSpeculativeBuilds} was called. */
+  private OptionalLong shape = OptionalLong.empty();
+
+  private boolean maySpeculate;
+
+  /** The views that this query would have built, if one with them had scanned before. */
+  private final Set<HashCode> speculativeFingerprints = new HashSet<>();
 
   CacheReader(
       EntryServices services,
@@ -115,6 +125,22 @@ public final class CacheReader implements AutoCloseable {
   }
 
   /**
+   * Subjects the later misses to the {@link SpeculationLimiter}, as those of a plan with {@code
+   * planShape}. {@link #recordAdmission} must follow if the query then runs without its views.
+   */
+  public void limitSpeculativeBuilds(long planShape) {
+    shape = OptionalLong.of(planShape);
+  }
+
+  /** Declares that the query scans for its misses, so that their next ones are true recurrences. */
+  public void recordAdmission() {
+    shape.ifPresent(
+        value ->
+            policy.speculationLimiter.recordScan(
+                value, Sets.union(newFingerprints, speculativeFingerprints)));
+  }
+
+  /**
    * Records a miss, and claims the entries of the candidate that is worth building, if any. {@link
    * #startBuilds} must follow.
    *
@@ -128,6 +154,9 @@ public final class CacheReader implements AutoCloseable {
       return null;
     }
     List<EntryDefinition> candidate = candidates.get(index.getAsInt());
+    if (!mayBuild(candidate, tablets)) {
+      return null;
+    }
     if (hasAwaitedBuilds && missedEntries.isEmpty() && unstartedClaims.isEmpty()) {
       // The query may have waited for so long that the nodes no longer have its versions.
       buildImage = scheduler.getNewestImage();
@@ -180,6 +209,16 @@ public final class CacheReader implements AutoCloseable {
     }
   }
 
+  /** Declares that the query scans although it got the states of {@code candidate}. */
+  public void revokeSavings(List<EntryDefinition> candidate, PartitionTablets tablets) {
+    for (EntryDefinition definition : candidate) {
+      CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+      if (entry != null) {
+        entry.getAccount().revokeSaving(tablets.estimateScanNanos() / candidate.size());
+      }
+    }
+  }
+
   /** Counts the partitions that the stage took from the cache, and those that caused a scan. */
   public void recordRequests(int hitCount, int missCount) {
     services.metrics().hits.increment(hitCount);
@@ -194,6 +233,25 @@ public final class CacheReader implements AutoCloseable {
     unstartedClaims.clear();
     ownedClaims.forEach(CacheEntry.Claim::abandon);
     ownedClaims.clear();
+  }
+
+  private boolean mayBuild(List<EntryDefinition> candidate, PartitionTablets tablets) {
+    if (shape.isEmpty() || maySpeculate) {
+      return true;
+    }
+    SpeculationLimiter limiter = policy.speculationLimiter;
+    for (EntryDefinition definition : candidate) {
+      CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+      if (definition instanceof MaintainedDefinition
+          && entry != null
+          && !entry.canServe(tablets.getVersion())
+          && limiter.isSpeculative(shape.getAsLong(), entry)) {
+        speculativeFingerprints.addAll(Lists.transform(candidate, EntryDefinition::getFingerprint));
+        maySpeculate = limiter.tryAcquire(shape.getAsLong(), entry, services.clock().nanoTime());
+        return maySpeculate;
+      }
+    }
+    return true;
   }
 
   private boolean shouldAwaitEntries(List<CacheEntry> entries, PartitionTablets tablets) {

@@ -122,6 +122,11 @@ final class CostAccount {
     maintenanceCredit += CREDIT_PER_SAVING * savedNanos;
   }
 
+  /** Undoes {@link #recordSaving} for a query that has scanned nevertheless. */
+  synchronized void revokeSaving(long savedNanos) {
+    recordMaintenance(CREDIT_PER_SAVING * savedNanos);
+  }
+
   synchronized void recordMaintenance(long spentNanos) {
     netSavedNanos -= spentNanos;
     maintenanceCredit -= spentNanos;

@@ -17,6 +17,13 @@ public interface EntryDefinition {
 
     long getRetainedBytes();
 
+    /**
+     * Returns whether the state would answer more slowly than a scan of {@code scannedRowCount}.
+     */
+    default boolean isCostlierThanScan(long scannedRowCount) {
+      return false;
+    }
+
     EntryState finish();
   }
 

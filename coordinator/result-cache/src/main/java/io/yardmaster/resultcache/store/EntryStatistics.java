@@ -15,6 +15,7 @@ final class EntryStatistics {
   private final DecayingSum savedCost = new DecayingSum();
   private long missedCost;
   private long requestCount;
+  private boolean hasHit;
   private long lastRequestNanos;
   private OptionalLong stateBytes = OptionalLong.empty();
   private int failureCount;
@@ -26,13 +27,23 @@ final class EntryStatistics {
   }
 
   synchronized void recordHit(long scanCost, long nowNanos) {
+    hasHit = true;
+    recordRequest(scanCost, nowNanos);
+  }
+
+  /** Returns whether a query has ever found the entry built. */
+  synchronized boolean hasHit() {
+    return hasHit;
+  }
+
+  private void recordRequest(long scanCost, long nowNanos) {
     requestCount++;
     savedCost.addAmount((double) scanCost, nowNanos);
     lastRequestNanos = nowNanos;
   }
 
   synchronized void recordMiss(long scanCost, long nowNanos) {
-    recordHit(scanCost, nowNanos);
+    recordRequest(scanCost, nowNanos);
     missedCost += scanCost;
   }
 

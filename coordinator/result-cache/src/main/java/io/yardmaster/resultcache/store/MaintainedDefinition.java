@@ -20,7 +20,7 @@ public record MaintainedDefinition(ViewDefinition view) implements EntryDefiniti
 
   @Override
   public EntryDefinition.Builder createBuilder() {
-    ViewBuilder builder = view.createBuilder();
+    ViewBuilder builder = view.createCountingBuilder();
     return new EntryDefinition.Builder() {
       @Override
       public void addBatch(Batch rows) {
@@ -30,6 +30,11 @@ public record MaintainedDefinition(ViewDefinition view) implements EntryDefiniti
       @Override
       public long getRetainedBytes() {
         return builder.getRetainedBytes();
+      }
+
+      @Override
+      public boolean isCostlierThanScan(long scannedRowCount) {
+        return builder.isFilterTooCostly(scannedRowCount);
       }
 
       @Override

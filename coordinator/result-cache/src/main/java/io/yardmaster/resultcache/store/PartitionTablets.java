@@ -49,7 +49,7 @@ public record PartitionTablets(Partition partition, IntList buckets, ScanRate ra
     return (estimateRowsPerTablet() + ScanRate.ROWS_PER_OPENED_TABLET) * buckets.size();
   }
 
-  long estimateRowCount() {
+  public long estimateRowCount() {
     return estimateRowsPerTablet() * buckets.size();
   }
 

@@ -10,6 +10,8 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.ViewDefinition;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -29,7 +31,9 @@ import java.util.concurrent.Executor;
  * a node lacks the memory for it, the nodes stream their rows instead.
  */
 final class ViewScan {
-  /** The failure of a scan whose state in one partition exceeds the limit. */
+  /**
+   * The failure of a scan whose state in one partition exceeds the limit of its memory or its rows.
+   */
   static final class OversizedStateException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -51,6 +55,7 @@ final class ViewScan {
 
   private final EntryDefinition definition;
   private final List<PartitionTablets> partitions;
+  private final Long2LongMap rowCountsByPartition = new Long2LongOpenHashMap();
   private final ViewScanner scanner;
   private final BuildMeter meter;
   private final EventLoop clock;
@@ -83,6 +88,8 @@ final class ViewScan {
     this.definition = definition;
     this.plan = definition.getBuildPlan();
     this.partitions = partitions;
+    partitions.forEach(
+        tablets -> rowCountsByPartition.put(tablets.partition().id(), tablets.estimateRowCount()));
     this.scanner = scanner;
     this.maxRunningStepCount = maxRunningStepCount;
     this.executor = MoreExecutors.newSequentialExecutor(workers);
@@ -215,7 +222,8 @@ final class ViewScan {
     mergedRowCount += rows.rows().getRowCount();
     metrics.mergedRows.increment(rows.rows().getRowCount());
     long byteCount = builder.getRetainedBytes();
-    if (byteCount > maxBuilderBytes) {
+    if (byteCount > maxBuilderBytes
+        || builder.isCostlierThanScan(rowCountsByPartition.get(rows.partitionId()))) {
       throw new OversizedStateException(rows.partitionId(), byteCount);
     }
 

@@ -83,6 +83,11 @@ final class AggregateLookup implements ViewLookup {
   }
 
   @Override
+  public long estimateVisitCount(List<ViewState> states) {
+    return ViewRead.estimateVisitCount(readers, states);
+  }
+
+  @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     return computeRollup(List.of(this), List.of(states), groups.size(), memory);
   }

@@ -29,6 +29,11 @@ final class DimensionLookup implements ViewLookup {
   }
 
   @Override
+  public long estimateVisitCount(List<ViewState> states) {
+    return 0;
+  }
+
+  @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     memory.reserveBytes(states.getFirst().estimateWorkingBytes());
 

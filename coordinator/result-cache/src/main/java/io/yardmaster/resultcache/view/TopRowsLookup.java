@@ -98,6 +98,11 @@ final class TopRowsLookup implements ViewLookup {
   }
 
   @Override
+  public long estimateVisitCount(List<ViewState> states) {
+    return ViewRead.estimateVisitCount(reader.getReaders(), states);
+  }
+
+  @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     List<ViewRead> reads = ViewRead.pairStates(reader.getReaders(), states);
     Batch rows = reader.selectRows(reads, 0, limit, memory, this::selectTopRows);

@@ -39,6 +39,12 @@ final class UnionLookup implements ViewLookup {
   }
 
   @Override
+  public long estimateVisitCount(List<ViewState> states) {
+    return ViewRead.estimateVisitCount(
+        parts.stream().flatMap(part -> part.getReaders().stream()).toList(), states);
+  }
+
+  @Override
   public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     List<Batch> answers = new ArrayList<>();
     List<ViewDefinition> rebuilds = new ArrayList<>();

@@ -13,11 +13,13 @@ public final class ViewBuilder {
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 1 << 15;
 
   private final ViewDefinition definition;
+  private final FilterCost.@Nullable Counter filterCounter;
   private Aggregator merger;
   private @Nullable SeriesCutoffs cutoffs;
   private long rowsUntilTruncation = MIN_ROWS_BETWEEN_TRUNCATIONS;
 
-  ViewBuilder(ViewDefinition definition) {
+  ViewBuilder(ViewDefinition definition, FilterCost.@Nullable Counter filterCounter) {
+    this.filterCounter = filterCounter;
     this.definition = definition;
     merger = definition.getLayout().createMerger();
   }
@@ -25,6 +27,9 @@ public final class ViewBuilder {
   public void addBatch(Batch rows) {
     Batch candidates = cutoffs == null ? rows : cutoffs.removeLaterRows(rows);
     merger.addBatch(candidates);
+    if (filterCounter != null) {
+      filterCounter.addBatch(candidates);
+    }
     rowsUntilTruncation -= candidates.getRowCount();
     if (definition.getTruncation() != null && rowsUntilTruncation < 0) {
       Batch keptRows = definition.truncateRows(merger.finish());
@@ -37,7 +42,14 @@ public final class ViewBuilder {
 
   /** Returns the working memory, which may be ten times the size of the finished state. */
   public long getRetainedBytes() {
-    return merger.getRetainedBytes() + (cutoffs == null ? 0 : cutoffs.getRetainedBytes());
+    return merger.getRetainedBytes()
+        + (cutoffs == null ? 0 : cutoffs.getRetainedBytes())
+        + (filterCounter == null ? 0 : filterCounter.getRetainedBytes());
+  }
+
+  /** Returns whether filtering the rows so far costs more than scanning {@code scannedRowCount}. */
+  public boolean isFilterTooCostly(long scannedRowCount) {
+    return filterCounter != null && filterCounter.isTooCostly(scannedRowCount);
   }
 
   public ViewState finish() {

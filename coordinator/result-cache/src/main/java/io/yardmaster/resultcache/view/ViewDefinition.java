@@ -34,9 +34,16 @@ public final class ViewDefinition {
       Caffeine.newBuilder()
           .weakValues()
           .executor(Runnable::run)
-          .build(key -> new ViewDefinition(key.query(), key.truncation(), key.isCumulative()));
+          .build(
+              key ->
+                  new ViewDefinition(
+                      key.query(), key.truncation(), key.isCumulative(), key.filterKeys()));
 
-  private record Key(ViewQuery query, @Nullable Truncation truncation, boolean isCumulative) {}
+  private record Key(
+      ViewQuery query,
+      @Nullable Truncation truncation,
+      boolean isCumulative,
+      FilterCost.@Nullable Keys filterKeys) {}
 
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
@@ -48,11 +55,20 @@ public final class ViewDefinition {
   private final boolean guaranteesReserve;
 
   private final boolean isCumulative;
+
+  /** Null unless the view's readers evaluate a filter for each value. */
+  private final FilterCost.@Nullable Keys filterKeys;
+
   private final RowLayout layout;
   private final List<PlanNode> queryPlan;
   private final HashCode fingerprint;
 
-  private ViewDefinition(ViewQuery query, @Nullable Truncation truncation, boolean isCumulative) {
+  private ViewDefinition(
+      ViewQuery query,
+      @Nullable Truncation truncation,
+      boolean isCumulative,
+      FilterCost.@Nullable Keys filterKeys) {
+    this.filterKeys = filterKeys;
     this.isCumulative = isCumulative;
     this.query = query.pruneColumns();
     this.truncation = truncation;
@@ -75,6 +91,13 @@ public final class ViewDefinition {
           .order()
           .forEach(key -> hasher.putBoolean(key.getDescending()).putBoolean(key.getNullsFirst()));
     }
+    if (filterKeys != null) {
+      // The same rows may be too many for this filter, and a good index for an equality.
+      for (List<Integer> keys : List.of(filterKeys.equalityKeys(), filterKeys.operandKeys())) {
+        hasher.putInt(keys.size());
+        keys.forEach(hasher::putInt);
+      }
+    }
     fingerprint =
         hasher.putBytes(Plan.newBuilder().addAllNodes(queryPlan).build().toByteArray()).hash();
   }
@@ -90,15 +113,21 @@ public final class ViewDefinition {
     this.queryPlan = original.queryPlan;
     this.fingerprint = original.fingerprint;
     this.isCumulative = original.isCumulative;
+    this.filterKeys = original.filterKeys;
   }
 
   /** Returns a view that ignores removed rows, as that of a {@link ValueRange} does. */
   static ViewDefinition createCumulative(ViewQuery query) {
-    return INSTANCES.get(new Key(query, null, /* isCumulative= */ true));
+    return INSTANCES.get(new Key(query, null, /* isCumulative= */ true, null));
   }
 
   static ViewDefinition of(ViewQuery query, @Nullable Truncation truncation) {
-    return INSTANCES.get(new Key(query, truncation, /* isCumulative= */ false));
+    return of(query, truncation, null);
+  }
+
+  static ViewDefinition of(
+      ViewQuery query, @Nullable Truncation truncation, FilterCost.@Nullable Keys filterKeys) {
+    return INSTANCES.get(new Key(query, truncation, /* isCumulative= */ false, filterKeys));
   }
 
   /** Identifies the view among those of one partition. */
@@ -157,11 +186,18 @@ public final class ViewDefinition {
                         query.keys(),
                         query.leadingKeyCount(),
                         query.measures()),
-                    initialTruncation));
+                    initialTruncation,
+                    filterKeys));
   }
 
   public ViewBuilder createBuilder() {
-    return new ViewBuilder(this);
+    return new ViewBuilder(this, null);
+  }
+
+  /** Returns a builder that also supports {@link ViewBuilder#isFilterTooCostly}. */
+  public ViewBuilder createCountingBuilder() {
+    return new ViewBuilder(
+        this, filterKeys == null ? null : new FilterCost.Counter(filterKeys, layout.types()));
   }
 
   /** Reads what {@link ViewState#encode} returned for the same fingerprint in the same release. */

@@ -15,6 +15,9 @@ public interface ViewLookup {
    */
   Answer computeAnswer(List<ViewState> states, WorkingMemory memory);
 
+  /** Returns the {@link FilterCost} of {@link #computeAnswer}, in a small part of its time. */
+  long estimateVisitCount(List<ViewState> states);
+
   /**
    * Returns the views to build before retractions use up the reserve of {@code states}. Requires
    * states that were built from all rows, and so at their capacity.

@@ -22,6 +22,14 @@ record ViewRead(ViewReader reader, ViewState state) {
     return selections;
   }
 
+  static long estimateVisitCount(List<ViewReader> readers, List<ViewState> states) {
+    long visitCount = 0;
+    for (int index = 0; index < readers.size(); index++) {
+      visitCount += readers.get(index).estimateVisitCount(states.get(index));
+    }
+    return visitCount;
+  }
+
   ViewRead withRuns(List<SortedRun> runs) {
     return new ViewRead(reader, new ViewState(state.getDefinition(), runs));
   }

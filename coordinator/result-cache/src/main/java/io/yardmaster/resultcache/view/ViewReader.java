@@ -17,6 +17,7 @@ import io.yardmaster.resultcache.run.KeyComparison;
 import io.yardmaster.resultcache.run.KeyCondition;
 import io.yardmaster.resultcache.run.KeyPredicate;
 import io.yardmaster.resultcache.run.RowRanges;
+import io.yardmaster.resultcache.run.SearchCost;
 import io.yardmaster.resultcache.run.SortedRun;
 import io.yardmaster.resultcache.run.SubstringFilter;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the view for a grouping under a {@link FilterSplit}, and selects rows of its states. */
@@ -71,10 +74,6 @@ final class ViewReader {
     rangeKeys.removeAll(keys);
     keys.addAll(ExpressionOrder.sortDistinct(rangeKeys));
     keys.addAll(rowColumns);
-    view =
-        ViewDefinition.of(
-            new ViewQuery(source, filter.viewConjuncts(), keys, leadingKeyCount, measures),
-            truncation);
     groupKeys = List.copyOf(Lists.transform(groups, keys::indexOf));
     for (LiteralComparison comparison : literalComparisons) {
       conditions.add(
@@ -85,6 +84,11 @@ final class ViewReader {
     if (Iterables.all(literalComparisons, LiteralComparison::isRange)) {
       residuals.removeIf(this::tryAddKeyPredicate);
     }
+    view =
+        ViewDefinition.of(
+            new ViewQuery(source, filter.viewConjuncts(), keys, leadingKeyCount, measures),
+            truncation,
+            findFilterKeys(residuals));
     residualFilter =
         residuals.isEmpty()
             ? null
@@ -178,6 +182,19 @@ final class ViewReader {
     return run.findRanges(conditions, toBitSet(keyIndexes));
   }
 
+  /** Returns the {@link FilterCost} of selecting rows of {@code state}. */
+  long estimateVisitCount(ViewState state) {
+    if (residualFilter == null && !SearchCost.mayBeCostly(conditions)) {
+      return 0;
+    }
+    long visitCount = 0;
+    for (SortedRun run : state.getRuns()) {
+      SearchCost cost = run.estimateSearchCost(conditions);
+      visitCount += cost.visitCount() + (residualFilter == null ? 0 : cost.selectedRowCount());
+    }
+    return visitCount;
+  }
+
   /** Applies the pulled-up conjuncts that {@link #findRanges} does not. */
   Batch filterRows(Batch rows) {
     return residualFilter == null ? rows : residualFilter.filter(rows);
@@ -198,6 +215,26 @@ final class ViewReader {
             InterruptibleFunctions.COMPILER.compile(predicate, List.of(key.type())),
             key.type().equals(Types.STRING) ? SubstringFilter.tryCreate(predicate) : null));
     return true;
+  }
+
+  /** Returns null if comparisons and substring searches decide all of the filter. */
+  private FilterCost.@Nullable Keys findFilterKeys(List<Expr> residuals) {
+    SortedSet<Integer> equalityKeys = new TreeSet<>();
+    SortedSet<Integer> operandKeys = new TreeSet<>();
+    for (Expr residual : residuals) {
+      FilterOperands.listOperands(residual).forEach(key -> operandKeys.add(keys.indexOf(key)));
+    }
+    for (KeyCondition condition : conditions) {
+      if (condition instanceof KeyPredicate predicate && predicate.prefilter() == null) {
+        operandKeys.add(condition.keyIndex());
+      } else if (condition instanceof KeyComparison comparison
+          && comparison.kind() == KeyComparison.Kind.EQUAL) {
+        equalityKeys.add(condition.keyIndex());
+      }
+    }
+    return operandKeys.isEmpty()
+        ? null
+        : new FilterCost.Keys(List.copyOf(equalityKeys), List.copyOf(operandKeys));
   }
 
   /** Maps each of {@code operands}, which are keys, to its column in the view's rows. */
