@@ -27,7 +27,7 @@ public record DiskContext(
   static final long MAX_DELTA_BYTES = 64 << 20;
 
   /** Raise it when the meaning of a file changes within one release. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * Within one origin, a version of a partition always has the same contents. Each adoption and

@@ -119,34 +119,19 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
     return new Arrangement(newLayout, newVersion, List.copyOf(newRuns));
   }
 
-  /** Adds the rows of {@code keys}, with the {@code selected} columns, to {@code output}. */
+  /**
+   * Adds the {@link WeightedRows} of {@code keys} in each run, with the {@code selected} columns, to
+   * {@code output}.
+   */
   void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    List<Batch> batches = new ArrayList<>();
-    runs.forEach(run -> run.readKeys(keys, selected, limit, batches));
-    if (runs.stream().anyMatch(HashRun::hasRemovals)) {
-      output.add(WeightedRows.expandRows(sumBatches(batches, selected), 1));
-    } else {
-      batches.forEach(batch -> output.add(WeightedRows.expandRows(batch, 1)));
-    }
+    runs.forEach(run -> run.readKeys(keys, selected, limit, output));
   }
 
   /** Returns the weighted rows in which {@code column} exceeds {@code maxValue}. */
   Batch readRowsAbove(Column column, long maxValue, KeyedColumns selected, ReadLimit limit) {
     List<Batch> batches = new ArrayList<>();
     runs.forEach(run -> run.readRowsAbove(column, maxValue, selected, limit, batches));
-    return sumBatches(batches, selected);
-  }
-
-  private Batch sumBatches(List<Batch> batches, KeyedColumns selected) {
-    Batch rows =
-        WeightedRows.cancelRemovals(
-            WeightedRows.concatenateBatches(
-                batches, WeightedRows.appendWeightType(selected.getTypes())));
-    checkState(
-        !WeightedRows.hasRemovals(rows),
-        "A delta up to version=%s removes an unknown row",
-        version);
-    return rows;
+    return WeightedRows.sumBatches(batches, selected.getTypes());
   }
 
   private List<HashRun> findDueRuns(long maxBytes) {

@@ -10,7 +10,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -37,7 +37,6 @@ public final class HashRun {
   private final long rowCount;
   private final long stringBytes;
   private final long retainedBytes;
-  private final boolean hasRemovals;
 
   private HashRun(KeyedColumns layout, List<HashSegment> segments) {
     this.layout = layout;
@@ -46,7 +45,6 @@ public final class HashRun {
     rowCount = segments.stream().mapToLong(HashSegment::getRowCount).sum();
     stringBytes = segments.stream().mapToLong(HashSegment::getStringBytes).sum();
     retainedBytes = segments.stream().mapToLong(HashSegment::getRetainedBytes).sum();
-    hasRemovals = segments.stream().anyMatch(HashSegment::hasRemovals);
   }
 
   /** Returns the run that adds the rows of {@code batches}, which have no weights. */
@@ -147,10 +145,10 @@ public final class HashRun {
 
   /** Runs with the same net rows in the {@code selected} columns have the same sum of checksums. */
   public long computeChecksum(KeyedColumns selected) {
-    List<Integer> indexes = findIndexes(selected);
+    int[] indexes = findIndexes(selected);
     return segments.stream()
         .mapToLong(
-            segment -> WeightedRows.computeChecksum(segment.readAllRows().selectColumns(indexes)))
+            segment -> WeightedRows.computeChecksum(segment.readAllRows(indexes)))
         .sum();
   }
 
@@ -158,16 +156,12 @@ public final class HashRun {
     return segments.stream().mapToLong(HashSegment::getUsedSlotCount).sum();
   }
 
-  boolean hasRemovals() {
-    return hasRemovals;
-  }
-
   /**
    * Adds the weighted rows of {@code keys}, with the {@code selected} columns, to {@code output}.
    */
   void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    List<Integer> indexes = findIndexes(selected);
-    LongList hashes = keys.hashes();
+    int[] indexes = findIndexes(selected);
+    LongArrayList hashes = keys.hashes();
     int end = 0;
     for (long prefix = keys.low() >>> prefixShift;
         prefix <= keys.high() >>> prefixShift;
@@ -176,7 +170,7 @@ public final class HashRun {
       long high = Math.min(keys.high(), ((prefix + 1) << prefixShift) - 1);
       if (hashes == null) {
         long low = Math.max(keys.low(), prefix << prefixShift);
-        addRows(segment.readRange(low, high, limit), indexes, limit, output);
+        addRows(segment, segment.findRange(low, high, limit), indexes, limit, output);
         continue;
       }
       int start = end;
@@ -184,7 +178,7 @@ public final class HashRun {
         end++;
       }
       if (end > start) {
-        addRows(segment.readKeys(hashes, start, end, limit), indexes, limit, output);
+        addRows(segment, segment.findKeys(hashes.elements(), start, end, limit), indexes, limit, output);
       }
     }
   }
@@ -192,25 +186,38 @@ public final class HashRun {
   /** Like {@link #readKeys}, for the rows in which {@code column} exceeds {@code maxValue}. */
   void readRowsAbove(
       Column column, long maxValue, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    List<Integer> indexes = findIndexes(selected);
-    int columnIndex = layout.columns().indexOf(column);
+    int[] indexes = findIndexes(selected);
+    int columnIndex = findIndex(column);
     for (HashSegment segment : segments) {
-      addRows(segment.readRowsAbove(columnIndex, maxValue, limit), indexes, limit, output);
+      addRows(segment, segment.findRowsAbove(columnIndex, maxValue, limit), indexes, limit, output);
     }
   }
 
   private static void addRows(
-      Batch rows, List<Integer> indexes, ReadLimit limit, List<Batch> output) {
-    if (rows.getRowCount() > 0) {
-      output.add(rows.selectColumns(indexes));
+      HashSegment segment, IntArrayList rows, int[] indexes, ReadLimit limit, List<Batch> output) {
+    if (!rows.isEmpty()) {
+      output.add(segment.readRows(rows, indexes));
       limit.reserveStrings(output.getLast());
     }
   }
 
-  private List<Integer> findIndexes(KeyedColumns selected) {
-    IntArrayList indexes = new IntArrayList();
-    selected.columns().forEach(column -> indexes.add(layout.columns().indexOf(column)));
-    indexes.add(layout.columns().size());
+  private int[] findIndexes(KeyedColumns selected) {
+    int[] indexes = new int[selected.columns().size() + 1];
+    for (int index = 0; index < selected.columns().size(); index++) {
+      indexes[index] = findIndex(selected.columns().get(index));
+    }
+    indexes[indexes.length - 1] = layout.columns().size();
     return indexes;
+  }
+
+  private int findIndex(Column column) {
+    for (int index = 0; index < layout.columns().size(); index++) {
+      // The ids only save the comparison of unequal messages, which reads their fields.
+      Column stored = layout.columns().get(index);
+      if (stored.getColumnId() == column.getColumnId() && stored.equals(column)) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException("The run has no columnId=" + column.getColumnId());
   }
 }

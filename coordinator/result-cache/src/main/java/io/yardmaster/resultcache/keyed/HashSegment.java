@@ -2,16 +2,13 @@ package io.yardmaster.resultcache.keyed;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.primitives.Ints;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.resultcache.run.PackedVector;
+import io.yardmaster.resultcache.run.PackedLongs;
+import io.yardmaster.resultcache.run.PackedRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,11 +25,10 @@ final class HashSegment {
   private final int slotShift;
   private final int slotMask;
   private final int usedSlotCount;
-  private final boolean hasRemovals;
   private final long stringBytes;
 
   /** Has a further element, the row count. */
-  private final PackedVector slotStarts;
+  private final PackedLongs slotStarts;
 
   /**
    * A Bloom filter of 8 bits for each slot. A key is sought in every run of every partition, and
@@ -40,13 +36,12 @@ final class HashSegment {
    */
   private final byte[] slotFilters;
 
-  private final List<PackedVector> columns = new ArrayList<>();
+  private final PackedRows packedRows;
 
   /** The hashes of the keys of {@code rows} all have the same first {@code prefixBits}. */
   HashSegment(Batch rows, int keyColumn, int prefixBits) {
     this.keyColumn = keyColumn;
     rowCount = rows.getRowCount();
-    hasRemovals = WeightedRows.hasRemovals(rows);
     stringBytes = WeightedRows.sumStringLengths(rows);
     int slotBits = KeySet.computePrefixBits(rowCount, ROWS_PER_SLOT);
     slotShift = KeySet.HASH_BITS - prefixBits - slotBits;
@@ -67,10 +62,8 @@ final class HashSegment {
     for (int row = 0; row < rowCount; row++) {
       order[(int) --starts[getSlot(hashes[row])]] = row;
     }
-    slotStarts = new PackedVector(Vector.wrap(Types.BIGINT, starts));
-    for (int column = 0; column < rows.getColumnCount(); column++) {
-      columns.add(new PackedVector(rows.getColumn(column).select(order, rowCount)));
-    }
+    slotStarts = PackedLongs.pack(starts, starts.length);
+    packedRows = new PackedRows(rows, order);
   }
 
   /** Reads what {@link #writeTo} wrote for columns of {@code types}, including the weight. */
@@ -80,12 +73,11 @@ final class HashSegment {
     slotShift = input.getInt();
     slotMask = input.getInt();
     usedSlotCount = input.getInt();
-    hasRemovals = input.get() != 0;
     stringBytes = input.getLong();
     slotFilters = new byte[slotMask + 1];
     input.get(slotFilters);
-    slotStarts = new PackedVector(input, Types.BIGINT);
-    types.forEach(type -> columns.add(new PackedVector(input, type)));
+    slotStarts = PackedLongs.readFrom(input);
+    packedRows = new PackedRows(input, types);
   }
 
   void writeTo(ByteArrayDataOutput output) {
@@ -93,11 +85,10 @@ final class HashSegment {
     output.writeInt(slotShift);
     output.writeInt(slotMask);
     output.writeInt(usedSlotCount);
-    output.writeBoolean(hasRemovals);
     output.writeLong(stringBytes);
     output.write(slotFilters);
     slotStarts.writeTo(output);
-    columns.forEach(column -> column.writeTo(output));
+    packedRows.writeTo(output);
   }
 
   int getRowCount() {
@@ -114,47 +105,45 @@ final class HashSegment {
     return usedSlotCount;
   }
 
-  boolean hasRemovals() {
-    return hasRemovals;
-  }
-
   long getRetainedBytes() {
     return OVERHEAD_BYTES
         + slotFilters.length
         + slotStarts.getRetainedBytes()
-        + columns.stream().mapToLong(PackedVector::getRetainedBytes).sum();
+        + packedRows.getRetainedBytes();
   }
 
-  Batch readAllRows() {
-    return readRows(Batch.createRowRange(0, rowCount), rowCount);
-  }
-
-  /** Returns the rows with hashes from {@code low} to {@code high}, which have this prefix. */
-  Batch readRange(long low, long high, ReadLimit limit) {
+  /** Returns the indexes of the rows with hashes from {@code low} to {@code high}, which have this prefix. */
+  IntArrayList findRange(long low, long high, ReadLimit limit) {
     int start = getStart(getSlot(low));
     int end = getStart(getSlot(high) + 1);
     limit.addRows(end - start);
     int[] rows = Batch.createRowRange(start, end);
     long slotWidth = 1L << slotShift;
     if (low % slotWidth == 0 && (high + 1) % slotWidth == 0) {
-      return readRows(rows, rows.length);
+      return IntArrayList.wrap(rows);
     }
-    long[] hashes = computeHashes(rows, rows.length);
-    return readRows(rows, rows.length).retainRows(row -> hashes[row] >= low && hashes[row] <= high);
+    long[] hashes = computeHashes(rows);
+    int count = 0;
+    for (int index = 0; index < rows.length; index++) {
+      if (hashes[index] >= low && hashes[index] <= high) {
+        rows[count++] = rows[index];
+      }
+    }
+    return IntArrayList.wrap(rows, count);
   }
 
-  /** Returns the rows with the ascending {@code hashes} in [{@code start}, {@code end}). */
-  Batch readKeys(LongList hashes, int start, int end, ReadLimit limit) {
+  /** Returns the indexes of the rows with the {@code hashes} in [{@code start}, {@code end}). */
+  IntArrayList findKeys(long[] hashes, int start, int end, ReadLimit limit) {
     // Each loop has independent reads, whose cache misses the processor overlaps.
     long[] possibleHashes = new long[end - start];
     int keyCount = 0;
     for (int index = start; index < end; index++) {
-      long hash = hashes.getLong(index);
+      long hash = hashes[index];
       possibleHashes[keyCount] = hash;
       keyCount += (getFilterBits(hash) & ~slotFilters[getSlot(hash)]) == 0 ? 1 : 0;
     }
     if (keyCount == 0) {
-      return readRows(IntArrays.EMPTY_ARRAY, 0);
+      return new IntArrayList();
     }
     int[] firstRows = new int[keyCount];
     int[] endRows = new int[keyCount];
@@ -174,39 +163,44 @@ final class HashSegment {
         expectedHashes[index] = possibleHashes[key];
       }
     }
-    long[] actualHashes = computeHashes(rows, rows.length);
+    long[] actualHashes = computeHashes(rows);
     int count = 0;
     for (int index = 0; index < actualHashes.length; index++) {
       if (actualHashes[index] == expectedHashes[index]) {
         rows[count++] = rows[index];
       }
     }
-    return readRows(rows, count);
+    return IntArrayList.wrap(rows, count);
   }
 
-  /** Returns the rows in which {@code column}, an integer or a time, exceeds {@code maxValue}. */
-  Batch readRowsAbove(int column, long maxValue, ReadLimit limit) {
-    PackedVector values = columns.get(column);
+  /** Returns the indexes of the rows in which {@code column}, an integer or a time, exceeds {@code maxValue}. */
+  IntArrayList findRowsAbove(int column, long maxValue, ReadLimit limit) {
     IntArrayList rows = new IntArrayList();
-    if (values.getMaxValue() > maxValue) {
+    if (packedRows.getMaxValue(column) > maxValue) {
       for (int row = 0; row < rowCount; row++) {
-        if (values.getLong(row) > maxValue) {
+        if (packedRows.getLong(column, row) > maxValue && !packedRows.isNull(column, row)) {
           rows.add(row);
         }
       }
     }
     limit.addRows(rows.size());
-    Batch candidates = readRows(rows.elements(), rows.size());
-    return candidates.retainRows(row -> !candidates.getColumn(column).isNull(row));
+    return rows;
   }
 
-  private long[] computeHashes(int[] rows, int count) {
-    return KeySet.computeHashes(columns.get(keyColumn).selectRows(rows, count));
+  Batch readRows(IntArrayList rows, int[] columns) {
+    Vector[] vectors = new Vector[columns.length];
+    for (int index = 0; index < columns.length; index++) {
+      vectors[index] = packedRows.readColumn(columns[index], rows.elements(), rows.size());
+    }
+    return Batch.of(rows.size(), vectors);
   }
 
-  private Batch readRows(int[] rows, int count) {
-    return Batch.createLazy(
-        count, columns.size(), column -> columns.get(column).selectRows(rows, count));
+  Batch readAllRows(int[] columns) {
+    return readRows(IntArrayList.wrap(Batch.createRowRange(0, rowCount)), columns);
+  }
+
+  private long[] computeHashes(int[] rows) {
+    return KeySet.computeHashes(packedRows.readColumn(keyColumn, rows, rows.length));
   }
 
   /** Uses the lowest bits of {@code hash}, which no slot does. */
@@ -219,6 +213,6 @@ final class HashSegment {
   }
 
   private int getStart(int slot) {
-    return (int) slotStarts.getLong(slot);
+    return (int) slotStarts.get(slot);
   }
 }

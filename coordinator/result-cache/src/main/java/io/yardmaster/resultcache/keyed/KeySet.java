@@ -8,7 +8,6 @@ import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.TypeKind;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param high the highest one
  * @param hashes ascending and distinct, or null for all from {@code low} to {@code high}
  */
-record KeySet(long low, long high, @Nullable LongList hashes) {
+record KeySet(long low, long high, @Nullable LongArrayList hashes) {
   /** Hashes are not negative, and their ranges have ends that do not overflow. */
   static final int HASH_BITS = 62;
 
@@ -74,7 +73,7 @@ record KeySet(long low, long high, @Nullable LongList hashes) {
 
   /** Requires {@link #hashes}. Returns disjoint sets whose union is this one. */
   List<KeySet> splitKeys(int maxKeyCount) {
-    LongList all = requireNonNull(hashes);
+    LongArrayList all = requireNonNull(hashes);
     List<KeySet> parts = new ArrayList<>();
     for (int start = 0; start < all.size(); start += maxKeyCount) {
       long[] part = new long[Math.min(maxKeyCount, all.size() - start)];
@@ -84,7 +83,7 @@ record KeySet(long low, long high, @Nullable LongList hashes) {
     return parts;
   }
 
-  private static KeySet ofSortedHashes(LongList hashes) {
+  private static KeySet ofSortedHashes(LongArrayList hashes) {
     return hashes.isEmpty()
         ? new KeySet(0, 0, hashes)
         : new KeySet(hashes.getLong(0), hashes.getLong(hashes.size() - 1), hashes);

@@ -1,5 +1,9 @@
 package io.yardmaster.resultcache.keyed;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.yardmaster.resultcache.run.KeyNumbering;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
@@ -16,7 +20,6 @@ import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.OperatorFactory;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.planner.expression.ExpressionGuards;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
@@ -27,7 +30,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Computes the rows of a {@link KeyedPlan} for some keys. Not thread-safe. */
+/**
+ * Computes the rows of a {@link KeyedPlan} for some keys. A change needs them before and after it,
+ * so a successor reuses what its predecessor has read and computed. Not thread-safe.
+ */
 final class KeyedEvaluator implements AutoCloseable {
   /** Far more than the keys of one evaluation have, unless one of them is very frequent. */
   static final int MAX_INPUT_ROW_COUNT = 1 << 20;
@@ -37,10 +43,36 @@ final class KeyedEvaluator implements AutoCloseable {
   private final ReadLimit limit;
   private final List<MemoryReservation> reservations = new ArrayList<>();
 
+  private final IdentityHashMap<KeyedPlan, Result> resultsByPlan = new IdentityHashMap<>();
+  private final @Nullable KeyedEvaluator predecessor;
+  private final Map<Integer, HashRun> netRowsBySource;
+
+  private record Result(KeySet keys, List<Batch> rows) {}
+
   KeyedEvaluator(KeyedInputs inputs, MemoryPool memory) {
+    this(inputs, memory, null, Map.of());
+  }
+
+  private KeyedEvaluator(
+      KeyedInputs inputs,
+      MemoryPool memory,
+      @Nullable KeyedEvaluator predecessor,
+      Map<Integer, HashRun> netRowsBySource) {
     this.inputs = inputs;
     this.memory = memory;
+    this.predecessor = predecessor;
+    this.netRowsBySource = netRowsBySource;
     limit = new ReadLimit(MAX_INPUT_ROW_COUNT, memory);
+  }
+
+  /**
+   * Returns an evaluator of {@code newInputs}, which must be closed before this one.
+   *
+   * @param netRows by the index of a source, its rows in {@code newInputs} minus those here. Any
+   *     source may be missing.
+   */
+  KeyedEvaluator createSuccessor(KeyedInputs newInputs, Map<Integer, HashRun> netRows) {
+    return new KeyedEvaluator(newInputs, memory, this, netRows);
   }
 
   /** Returns the rows of the view's plan. Their memory is reserved until this is closed. */
@@ -56,11 +88,42 @@ final class KeyedEvaluator implements AutoCloseable {
 
   private List<Batch> evaluatePlan(KeyedPlan plan, KeySet keys) {
     RequestControl.checkCurrent();
+    List<Batch> rows = tryReuseRows(plan, keys);
+    if (rows == null) {
+      rows = computeRows(plan, keys);
+    }
+    resultsByPlan.put(plan, new Result(keys, rows));
+    return rows;
+  }
+
+  /** Returns null unless the rows of {@code plan} follow from those of the predecessor. */
+  private @Nullable List<Batch> tryReuseRows(KeyedPlan plan, KeySet keys) {
+    Result previous = predecessor == null ? null : predecessor.resultsByPlan.get(plan);
+    if (predecessor == null || previous == null || !previous.keys().equals(keys)) {
+      return null;
+    }
+    if (inputs.hasSameSources(predecessor.inputs, plan)) {
+      return previous.rows();
+    }
+    if (!(plan instanceof KeyedPlan.Source source
+        && netRowsBySource.get(source.index()) instanceof HashRun netRows)) {
+      return null;
+    }
+    List<Batch> batches = new ArrayList<>();
+    for (Batch rows : previous.rows()) {
+      limit.addRows(rows.getRowCount());
+      limit.reserveStrings(rows);
+      batches.add(WeightedRows.appendWeights(rows, 1));
+    }
+    netRows.readKeys(keys, netRows.getLayout(), limit, batches);
+    return reserveRows(
+        source, WeightedRows.expandRows(WeightedRows.sumBatches(batches, source.types()), 1));
+  }
+
+  private List<Batch> computeRows(KeyedPlan plan, KeySet keys) {
     return switch (plan) {
       case KeyedPlan.Source source ->
-          readBatches(
-              new ValuesOperator(
-                  source.types(), inputs.readKeys(source.index(), keys, limit).iterator()));
+          reserveRows(source, inputs.readKeys(source.index(), keys, limit));
       case KeyedPlan.Filter(KeyedPlan input, Expr predicate) ->
           readBatches(
               new FilterOperator(
@@ -105,12 +168,15 @@ final class KeyedEvaluator implements AutoCloseable {
       return batches;
     }
     Batch rows = WeightedRows.concatenateBatches(batches, plan.types());
-    KeyTable groups = new KeyTable(Types.select(plan.types(), plan.groupColumns()));
-    int[] groupIds = groups.addKeys(rows.selectColumns(plan.groupColumns()));
+    KeyNumbering groups =
+        KeyNumbering.create(
+            Types.select(plan.types(), plan.groupColumns()),
+            List.of(rows.selectColumns(plan.groupColumns())));
+    int[] groupIds = groups.ids().getFirst();
     RowOrder order = new RowOrder(plan.order());
     RowOrder tieOrder = new RowOrder(SortedRun.listAscendingKeys(0, rows.getColumnCount()));
     Batch exactRows = WeightedRows.reinterpretFloats(rows);
-    int[] firstRows = new int[groups.size()];
+    int[] firstRows = new int[groups.keys().getRowCount()];
     Arrays.fill(firstRows, -1);
     for (int row = 0; row < groupIds.length; row++) {
       int firstRow = firstRows[groupIds[row]];
@@ -139,6 +205,12 @@ final class KeyedEvaluator implements AutoCloseable {
             openRows(plan.input(), keys),
             new Aggregator(inputTypes, plan.aggregate().getGroupColumnsList(), calls),
             createReservation()));
+  }
+
+  private List<Batch> reserveRows(KeyedPlan.Source source, Batch rows) {
+    return rows.getRowCount() == 0
+        ? List.of()
+        : readBatches(new ValuesOperator(source.types(), List.of(rows).iterator()));
   }
 
   private Operator openRows(KeyedPlan plan, KeySet keys) {

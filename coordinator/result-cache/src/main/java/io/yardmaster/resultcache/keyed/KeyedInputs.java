@@ -27,12 +27,26 @@ public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) 
     return streamSharedArrangements().mapToLong(Arrangement::estimateWorkingBytes).sum();
   }
 
-  List<Batch> readKeys(int sourceIndex, KeySet keys, ReadLimit limit) {
+  /** Returns the rows of {@code keys} in all partitions of a source. */
+  Batch readKeys(int sourceIndex, KeySet keys, ReadLimit limit) {
     KeyedColumns layout = view.sources().get(sourceIndex).layout();
     List<Batch> batches = new ArrayList<>();
     arrangements.get(sourceIndex).forEach(rows -> rows.readKeys(keys, layout, limit, batches));
-    batches.removeIf(batch -> batch.getRowCount() == 0);
-    return batches;
+    return WeightedRows.expandRows(WeightedRows.sumBatches(batches, layout.getTypes()), 1);
+  }
+
+  /** Returns whether all sources that {@code plan} reads have the same runs in {@code other}. */
+  boolean hasSameSources(KeyedInputs other, KeyedPlan plan) {
+    return switch (plan) {
+      case KeyedPlan.Source(int index, _) ->
+          arrangements.get(index).equals(other.arrangements.get(index));
+      case KeyedPlan.Filter filter -> hasSameSources(other, filter.input());
+      case KeyedPlan.Project project -> hasSameSources(other, project.input());
+      case KeyedPlan.Join join ->
+          hasSameSources(other, join.left()) && hasSameSources(other, join.right());
+      case KeyedPlan.FirstRow firstRow -> hasSameSources(other, firstRow.input());
+      case KeyedPlan.Aggregate aggregate -> hasSameSources(other, aggregate.input());
+    };
   }
 
   /**

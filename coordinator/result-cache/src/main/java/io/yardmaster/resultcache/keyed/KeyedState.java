@@ -43,8 +43,15 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
   /**
    * The plan's rows of {@code keys} in {@code before} are removed, and those in {@code after}
    * added.
+   *
+   * @param netRows by the index of a source, the difference between its rows in both, if known
    */
-  private record Change(KeyedInputs before, KeyedInputs after, KeySet keys) {}
+  private record Change(
+      KeyedInputs before, KeyedInputs after, KeySet keys, Map<Integer, HashRun> netRows) {
+    Change(KeyedInputs before, KeyedInputs after, KeySet keys) {
+      this(before, after, keys, Map.of());
+    }
+  }
 
   public long getRetainedBytes() {
     return outerStates.values().stream().mapToLong(ViewState::getRetainedBytes).sum();
@@ -109,10 +116,10 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
             filter.predicate(), filter.index().layout().getTypes());
     KeySet keys;
     try (ReadLimit limit = new ReadLimit(MAX_INDEX_ROW_COUNT, memory)) {
-      List<Batch> indexRows =
+      Batch indexRows =
           inputs.readKeys(
               inputs.arrangements().size() - 1, KeySet.ofKeys(List.of(filter.values())), limit);
-      keys = KeySet.ofKeys(Lists.transform(indexRows, rows -> predicate.filter(rows).getColumn(0)));
+      keys = KeySet.ofKeys(List.of(predicate.filter(indexRows).getColumn(0)));
     }
     new ReadLimit(MAX_FILTERED_KEY_COUNT, memory).addRows(keys.countKeys());
     OuterViewBuild build = new OuterViewBuild(inputs, views, memory, MAX_FILTERED_BUILDER_BYTES);
@@ -141,19 +148,24 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
     // An upsert that changes none of the source's columns cancels here.
     Batch rows = WeightedRows.sumDeltas(deltas, source.layout().getTypes());
     KeySet keys = KeySet.ofKeys(List.of(rows.getColumn(source.layout().keyIndex())));
+    KeyedInputs after = current.withSource(sourceIndex, target.arrangements().get(sourceIndex));
+    if (rows.getRowCount() == 0) {
+      return new Change(current, after, keys);
+    }
     if (source.role() == KeyedView.Role.DIMENSION) {
       try (ReadLimit limit = new ReadLimit(KeyedEvaluator.MAX_INPUT_ROW_COUNT, memory)) {
-        List<Batch> references = target.readKeys(sourceIndex + 1, keys, limit);
-        keys = KeySet.ofKeys(Lists.transform(references, batch -> batch.getColumn(0)));
+        Batch references = target.readKeys(sourceIndex + 1, keys, limit);
+        return new Change(current, after, KeySet.ofKeys(List.of(references.getColumn(0))));
       }
-    } else if (current.view().plan().isLinearIn(sourceIndex)) {
+    }
+    if (current.view().plan().isLinearIn(sourceIndex)) {
       return new Change(
           current.withSourceRows(sourceIndex, WeightedRows.expandRows(rows, -1)),
           current.withSourceRows(sourceIndex, WeightedRows.expandRows(rows, 1)),
           keys);
     }
     return new Change(
-        current, current.withSource(sourceIndex, target.arrangements().get(sourceIndex)), keys);
+        current, after, keys, Map.of(sourceIndex, HashRun.ofWeightedRows(source.layout(), rows)));
   }
 
   private KeyedState applyChanges(KeyedInputs target, List<Change> changes, MemoryPool memory) {
@@ -181,7 +193,7 @@ public record KeyedState(KeyedInputs inputs, Map<HashCode, ViewState> outerState
   /** Returns the weighted rows that {@code change} adds to the plan's rows for {@code keys}. */
   private Batch computeDifference(Change change, KeySet keys, MemoryPool memory) {
     try (KeyedEvaluator before = new KeyedEvaluator(change.before(), memory);
-        KeyedEvaluator after = new KeyedEvaluator(change.after(), memory)) {
+        KeyedEvaluator after = before.createSuccessor(change.after(), change.netRows())) {
       List<Batch> batches = new ArrayList<>();
       before.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, -1)));
       after.evaluateKeys(keys).forEach(rows -> batches.add(WeightedRows.appendWeights(rows, 1)));

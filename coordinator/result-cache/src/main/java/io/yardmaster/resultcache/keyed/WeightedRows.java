@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.keyed;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -74,6 +76,16 @@ final class WeightedRows {
   }
 
   /**
+   * Returns the sum of {@code batches}, which have {@code types} and a weight. Each removed row must
+   * also be added.
+   */
+  static Batch sumBatches(List<Batch> batches, List<DataType> types) {
+    Batch rows = cancelRemovals(concatenateBatches(batches, appendWeightType(types)));
+    checkState(!hasRemovals(rows), "A delta removes an unknown row");
+    return rows;
+  }
+
+  /**
    * Returns the rows of {@code batches}, with or without weights. A column is copied on first use.
    */
   static Batch concatenateBatches(List<Batch> batches, List<DataType> types) {
@@ -127,6 +139,13 @@ final class WeightedRows {
    */
   static Batch expandRows(Batch rows, int sign) {
     Vector weights = getWeights(rows);
+    int singleRowCount = 0;
+    while (singleRowCount < weights.size() && weights.getLong(singleRowCount) == sign) {
+      singleRowCount++;
+    }
+    if (singleRowCount == weights.size()) {
+      return removeWeights(rows);
+    }
     IntArrayList selected = new IntArrayList(weights.size());
     for (int row = 0; row < weights.size(); row++) {
       for (long copyCount = sign * weights.getLong(row); copyCount > 0; copyCount--) {

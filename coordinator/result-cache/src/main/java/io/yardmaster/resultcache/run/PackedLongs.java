@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * and the differences from it in as many bits as the largest one needs. A block with a width of n
  * bits takes n words of 64 bits, so the blocks' offsets also give their widths.
  */
-final class PackedLongs {
+public final class PackedLongs {
   static final int BLOCK_SHIFT = 6;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
   static final PackedLongs EMPTY = pack(new long[0], 0);
@@ -37,7 +37,7 @@ final class PackedLongs {
   }
 
   /** Packs the first {@code size} of {@code values}. */
-  static PackedLongs pack(long[] values, int size) {
+  public static PackedLongs pack(long[] values, int size) {
     int blockCount = Math.ceilDiv(size, BLOCK_SIZE);
     long[] minimums = new long[blockCount];
     int[] wordOffsets = new int[blockCount + 1];
@@ -72,7 +72,7 @@ final class PackedLongs {
     return new PackedLongs(size, minimums, wordOffsets, bytes);
   }
 
-  static PackedLongs readFrom(ByteBuffer input) {
+  public static PackedLongs readFrom(ByteBuffer input) {
     int size = input.getInt();
     long[] minimums = new long[Math.ceilDiv(size, BLOCK_SIZE)];
     int[] wordOffsets = new int[minimums.length + 1];
@@ -85,7 +85,7 @@ final class PackedLongs {
     return new PackedLongs(size, minimums, wordOffsets, bytes);
   }
 
-  void writeTo(ByteArrayDataOutput output) {
+  public void writeTo(ByteArrayDataOutput output) {
     output.writeInt(size);
     for (int block = 0; block < minimums.length; block++) {
       output.writeLong(minimums[block]);
@@ -98,7 +98,7 @@ final class PackedLongs {
     return size;
   }
 
-  long get(int index) {
+  public long get(int index) {
     int block = index >>> BLOCK_SHIFT;
     int width = wordOffsets[block + 1] - wordOffsets[block];
     return minimums[block]
@@ -166,7 +166,7 @@ final class PackedLongs {
     return findLastBelow(value, low, end) + 1;
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return OVERHEAD_BYTES
         + (long) Long.BYTES * minimums.length
         + bytes.length

@@ -132,7 +132,7 @@ class ArrangementTest {
     rows.readKeys(
         KeySet.ofKeys(List.of(keyVector)), layout, new ReadLimit(Long.MAX_VALUE, memory), selected);
     // NULL has the hash of 0 or of the empty string, which no key has.
-    assertThat(convertRows(selected)).isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
+    assertThat(sumRows(selected, layout)).isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
 
     LocalDateTime bound = START.plusSeconds(995);
     Batch later =
@@ -161,7 +161,12 @@ class ArrangementTest {
           new ReadLimit(Long.MAX_VALUE, memory),
           batches);
     }
-    return convertRows(batches);
+    return sumRows(batches, rows.layout());
+  }
+
+  private static Multiset<List<Object>> sumRows(List<Batch> weightedRows, KeyedColumns layout) {
+    Batch sum = WeightedRows.sumBatches(weightedRows, layout.getTypes());
+    return convertRows(List.of(WeightedRows.expandRows(sum, 1)));
   }
 
   private static Multiset<List<Object>> convertRows(List<Batch> batches) {
