@@ -9,7 +9,6 @@ import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /** Replaces each value of a column by its rank among the distinct values. NULL has the lowest. */
@@ -49,11 +48,16 @@ final class DictionaryEncoder {
   static DictionaryEncoder concatColumns(DataType type, List<KeyColumn> columns) {
     DictionaryEncoder merged = mergeDictionaries(type, columns);
     int[] ranks = new int[columns.stream().mapToInt(KeyColumn::getRowCount).sum()];
+    long[] block = new long[PackedLongs.BLOCK_SIZE];
     int outputRow = 0;
     int dictionaryStart = 0;
     for (KeyColumn column : columns) {
-      for (int row = 0; row < column.getRowCount(); row++) {
-        ranks[outputRow++] = merged.ranks[dictionaryStart + column.getRank(row)];
+      for (int start = 0; start < column.getRowCount(); start += block.length) {
+        int count = Math.min(block.length, column.getRowCount() - start);
+        column.readRanks(start, start + count, block);
+        for (int index = 0; index < count; index++) {
+          ranks[outputRow++] = merged.ranks[dictionaryStart + (int) block[index]];
+        }
       }
       dictionaryStart += column.getCardinality();
     }
@@ -71,22 +75,36 @@ final class DictionaryEncoder {
   /** Returns the encoding of {@code rows}, whose dictionary has no other value. */
   DictionaryEncoder selectRows(int[] rows) {
     int[] selectedRanks = selectRanks(rows);
-    BitSet usedRanks = new BitSet(getCardinality());
-    Arrays.stream(selectedRanks).forEach(usedRanks::set);
-    int[] oldRanks = usedRanks.stream().toArray();
-    int[] newRanks = new int[getCardinality()];
-    for (int rank = 0; rank < oldRanks.length; rank++) {
-      newRanks[oldRanks[rank]] = rank;
+    boolean[] isUsed = new boolean[getCardinality()];
+    for (int rank : selectedRanks) {
+      isUsed[rank] = true;
     }
-    Arrays.setAll(selectedRanks, row -> newRanks[selectedRanks[row]]);
-    return new DictionaryEncoder(dictionary.select(oldRanks, oldRanks.length), selectedRanks);
+    int[] oldRanks = new int[isUsed.length];
+    int[] newRanks = new int[isUsed.length];
+    int count = 0;
+    for (int rank = 0; rank < isUsed.length; rank++) {
+      oldRanks[count] = rank;
+      newRanks[rank] = count;
+      count += isUsed[rank] ? 1 : 0;
+    }
+    if (count == isUsed.length) {
+      return new DictionaryEncoder(dictionary, selectedRanks);
+    }
+    for (int row = 0; row < selectedRanks.length; row++) {
+      selectedRanks[row] = newRanks[selectedRanks[row]];
+    }
+    return new DictionaryEncoder(dictionary.select(oldRanks, count), selectedRanks);
   }
 
   /** Returns the length of the strings of all rows. */
   long sumStringLengths() {
-    return dictionary.sumStringLengths() == 0
-        ? 0
-        : dictionary.select(ranks, ranks.length).sumStringLengths();
+    long byteCount = 0;
+    if (Types.isString(dictionary.getType())) {
+      for (int rank : ranks) {
+        byteCount += dictionary.getStringLength(rank);
+      }
+    }
+    return byteCount;
   }
 
   /** Returns {@code rows} in the direction of {@code key}. Rows that tie keep their order. */
@@ -101,8 +119,28 @@ final class DictionaryEncoder {
     return sortByCounting(rows, key, rankByValue());
   }
 
+  /**
+   * Shifts each row's word left by {@code bitCount}, and adds the position of its value in the
+   * direction of {@code key}. Ties are those of {@link #sortByValue}.
+   */
+  void appendPositions(long[] words, int bitCount, PlanNode.Sort.Key key) {
+    int[] valueRanks = rankByValue();
+    int lastRank = getCardinality() - 1;
+    int rotation = getRotation(key);
+    boolean isDescending = key.getDescending();
+    for (int row = 0; row < words.length; row++) {
+      int position = valueRanks[row] < rotation ? lastRank : valueRanks[row] - rotation;
+      words[row] = (words[row] << bitCount) | (isDescending ? lastRank - position : position);
+    }
+  }
+
+  /** Returns 1 if NULL must be the highest value, to which rotating the ranks by one leads. */
+  private int getRotation(PlanNode.Sort.Key key) {
+    return dictionary.isNull(0) && key.getNullsFirst() == key.getDescending() ? 1 : 0;
+  }
+
   /** Returns for each row the lowest rank with an equal value. The caller must not change them. */
-  int[] rankByValue() {
+  private int[] rankByValue() {
     if (!Types.isFloatingPoint(dictionary.getType())) {
       return ranks;
     }
@@ -123,11 +161,11 @@ final class DictionaryEncoder {
     for (int rank : ranksByRow) {
       offsets[rank]++;
     }
-    // Rotating the ranks by one makes NULL the highest.
-    int rotation = dictionary.isNull(0) && key.getNullsFirst() == key.getDescending() ? 1 : 0;
+    int rotation = getRotation(key);
     int offset = 0;
     for (int index = 0; index < cardinality; index++) {
-      int rank = ((key.getDescending() ? cardinality - 1 - index : index) + rotation) % cardinality;
+      int rotated = (key.getDescending() ? cardinality - 1 - index : index) + rotation;
+      int rank = rotated == cardinality ? 0 : rotated;
       int rowCount = offsets[rank];
       offsets[rank] = offset;
       offset += rowCount;
@@ -161,7 +199,7 @@ final class DictionaryEncoder {
     VectorBuilder values =
         new VectorBuilder(type, columns.stream().mapToInt(KeyColumn::getCardinality).sum());
     for (KeyColumn column : columns) {
-      values.appendAll(column.selectRanks(Batch.createRowRange(0, column.getCardinality())));
+      values.appendAll(column.readDictionary());
     }
     if (Types.isFloatingPoint(type)) {
       return new DictionaryEncoder(values.build()); // A comparison cannot tell -0 from 0.

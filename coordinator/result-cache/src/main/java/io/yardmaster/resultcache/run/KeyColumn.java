@@ -53,6 +53,10 @@ public final class KeyColumn {
     return filter.findCandidates(((PlainColumn) dictionary).values(), start, end);
   }
 
+  Vector readDictionary() {
+    return dictionary.readAllValues();
+  }
+
   int getRowCount() {
     return ranks.size();
   }
@@ -71,11 +75,13 @@ public final class KeyColumn {
     return ranks.findLowerBound(rank, start, end);
   }
 
-  /** Returns the end of each rank's rows. */
+  /** Returns the end of each rank's rows. Requires that the ranks ascend. */
   PackedLongs findValueEnds() {
     long[] ends = new long[getCardinality()];
-    for (int row = 0; row < ranks.size(); row++) {
-      ends[getRank(row)] = row + 1L;
+    int end = 0;
+    for (int rank = 0; rank < ends.length; rank++) {
+      end = findFirstRow(rank + 1, end, ranks.size());
+      ends[rank] = end;
     }
     return PackedLongs.pack(ends, ends.length);
   }

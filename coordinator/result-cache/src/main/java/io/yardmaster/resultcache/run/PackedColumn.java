@@ -22,13 +22,17 @@ final class PackedColumn implements StoredColumn {
     long sum = 0;
     long absoluteSum = 0;
     long signBits = 0;
-    for (int row = 0; row < values.size(); row++) {
-      long value = values.get(row);
-      long absoluteValue = Math.max(value, -value);
-      sum += value;
-      absoluteSum += absoluteValue;
-      signBits |= absoluteSum | absoluteValue;
-      prefixSums[(row >>> PackedLongs.BLOCK_SHIFT) + 1] = sum;
+    long[] block = new long[Math.min(values.size(), PackedLongs.BLOCK_SIZE)];
+    for (int start = 0; start < values.size(); start += PackedLongs.BLOCK_SIZE) {
+      int count = Math.min(block.length, values.size() - start);
+      values.unpack(start, start + count, block);
+      for (int index = 0; index < count; index++) {
+        long absoluteValue = Math.abs(block[index]);
+        sum += block[index];
+        absoluteSum += absoluteValue;
+        signBits |= absoluteSum | absoluteValue;
+      }
+      prefixSums[(start >>> PackedLongs.BLOCK_SHIFT) + 1] = sum;
     }
     sumBound = signBits >= 0 ? absoluteSum : Long.MAX_VALUE;
   }
@@ -85,6 +89,13 @@ final class PackedColumn implements StoredColumn {
   @Override
   public int size() {
     return values.size();
+  }
+
+  @Override
+  public Vector readAllValues() {
+    long[] slots = new long[size()];
+    values.unpack(0, slots.length, slots);
+    return Vector.wrap(type, slots);
   }
 
   @Override

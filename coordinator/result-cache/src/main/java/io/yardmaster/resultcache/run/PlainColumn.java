@@ -55,6 +55,11 @@ record PlainColumn(Vector values) implements StoredColumn {
   }
 
   @Override
+  public Vector readAllValues() {
+    return values;
+  }
+
+  @Override
   public Vector selectRows(int[] rows) {
     return values.select(rows, rows.length);
   }

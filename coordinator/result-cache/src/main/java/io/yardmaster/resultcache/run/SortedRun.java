@@ -95,22 +95,26 @@ public final class SortedRun {
         rows.selectColumns(
             IntList.of(Batch.createRowRange(encoders.size(), rows.getColumnCount()))),
         leadingKeyCount,
-        orderKeys);
+        orderKeys,
+        /* inputOrder= */ List.of());
   }
 
-  /** Like {@link #create}, for rows whose keys are in {@code encoders}, and not in {@code rows}. */
+  /**
+   * Like {@link #create}, for rows whose keys are in {@code encoders}, and not in {@code rows}.
+   *
+   * @param inputOrder the keys by which the rows are already sorted
+   */
   static SortedRun createFromRanks(
       List<DictionaryEncoder> encoders,
       Batch rows,
       int leadingKeyCount,
-      List<PlanNode.Sort.Key> orderKeys) {
+      List<PlanNode.Sort.Key> orderKeys,
+      List<PlanNode.Sort.Key> inputOrder) {
     int searchableKeyCount = encoders.size() - orderKeys.size();
-    List<PlanNode.Sort.Key> sortKeys = new ArrayList<>(listAscendingKeys(0, leadingKeyCount));
-    sortKeys.sort(Comparator.comparingInt(key -> encoders.get(key.getColumn()).getCardinality()));
-    sortKeys.addAll(listAscendingKeys(leadingKeyCount, searchableKeyCount));
-    sortKeys.addAll(orderKeys);
+    List<PlanNode.Sort.Key> sortKeys = selectSortKeys(encoders, leadingKeyCount, orderKeys);
+    boolean isSorted = sortKeys.equals(inputOrder);
     int[] sortedRows = Batch.createRowRange(0, rows.getRowCount());
-    for (PlanNode.Sort.Key key : sortKeys.reversed()) {
+    for (PlanNode.Sort.Key key : isSorted ? List.<PlanNode.Sort.Key>of() : sortKeys.reversed()) {
       DictionaryEncoder encoder = encoders.get(key.getColumn());
       sortedRows =
           key.getColumn() < searchableKeyCount
@@ -122,8 +126,9 @@ public final class SortedRun {
       keys.add(encoder.createColumn(sortedRows));
     }
     List<StoredColumn> values = new ArrayList<>();
+    Batch sortedValues = isSorted ? rows : rows.selectRows(sortedRows, sortedRows.length);
     for (int column = 0; column < rows.getColumnCount(); column++) {
-      values.add(StoredColumn.copyOf(rows.getColumn(column).select(sortedRows, sortedRows.length)));
+      values.add(StoredColumn.copyOf(sortedValues.getColumn(column)));
     }
     return new SortedRun(
         rows.getRowCount(),
@@ -134,6 +139,16 @@ public final class SortedRun {
         sortKeys.stream().mapToInt(PlanNode.Sort.Key::getColumn).toArray(),
         keys,
         values);
+  }
+
+  /** Returns the order of a run whose keys are in {@code encoders}. */
+  static List<PlanNode.Sort.Key> selectSortKeys(
+      List<DictionaryEncoder> encoders, int leadingKeyCount, List<PlanNode.Sort.Key> orderKeys) {
+    List<PlanNode.Sort.Key> sortKeys = new ArrayList<>(listAscendingKeys(0, leadingKeyCount));
+    sortKeys.sort(Comparator.comparingInt(key -> encoders.get(key.getColumn()).getCardinality()));
+    sortKeys.addAll(listAscendingKeys(leadingKeyCount, encoders.size() - orderKeys.size()));
+    sortKeys.addAll(orderKeys);
+    return sortKeys;
   }
 
   /** Returns searchable sort keys for the columns in [{@code start}, {@code end}). */

@@ -28,6 +28,8 @@ sealed interface StoredColumn permits PackedColumn, PlainColumn {
 
   int size();
 
+  Vector readAllValues();
+
   Vector selectRows(int[] rows);
 
   /** Compares a value with a literal that is not NULL. NULL is lowest. */

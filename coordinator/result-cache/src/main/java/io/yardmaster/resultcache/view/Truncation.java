@@ -75,13 +75,18 @@ record Truncation(List<PlanNode.Sort.Key> order, int limit, int reserve) {
   Batch truncateRows(Batch rows, int leadingKeyCount) {
     List<PlanNode.Sort.Key> sortKeys =
         new ArrayList<>(SortedRun.listAscendingKeys(0, leadingKeyCount));
-    RowOrder seriesOrder = new RowOrder(sortKeys);
     sortKeys.addAll(listSortKeys(leadingKeyCount));
+    return truncateSortedRows(rows, leadingKeyCount, new RowOrder(sortKeys).sortRows(rows));
+  }
+
+  /** The same where {@code sortedRows} lists the rows by series, and then in {@link #order}. */
+  Batch truncateSortedRows(Batch rows, int leadingKeyCount, int[] sortedRows) {
+    RowOrder seriesOrder = new RowOrder(SortedRun.listAscendingKeys(0, leadingKeyCount));
     IntArrayList keptRows = new IntArrayList();
     LongArrayList marks = new LongArrayList();
     int seriesRow = -1;
     long freeCapacity = 0;
-    for (int row : new RowOrder(sortKeys).sortRows(rows)) {
+    for (int row : sortedRows) {
       if (seriesRow < 0 || seriesOrder.compareRows(rows, seriesRow, rows, row) != 0) {
         seriesRow = row;
         freeCapacity = getCapacity();

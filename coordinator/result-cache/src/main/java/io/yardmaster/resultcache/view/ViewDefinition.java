@@ -273,9 +273,15 @@ public final class ViewDefinition {
             runs, layout.types(), getLeadingKeyCount(), keyCount - orderKeys.size(), orderKeys);
     RowLayout numberedLayout =
         RowLayout.create(List.of(new Expr.ColumnReference(0, Types.BIGINT)), layout.measures());
-    Batch rows = numberedLayout.mergeRows(List.of(merger.readNumberedRows()));
+    Batch rows = layout.isInvertible() ? merger.tryAddRows() : null;
+    if (rows == null) {
+      rows = numberedLayout.mergeRows(List.of(merger.readNumberedRows()));
+    }
     if (isBase && truncation != null) {
-      Batch truncated = truncateRows(merger.decodeKeys(rows).appendColumns(rows));
+      Batch truncated = truncation.truncateSortedRows(
+              merger.decodeKeys(rows).appendColumns(rows),
+              getLeadingKeyCount(),
+              Batch.createRowRange(0, rows.getRowCount()));
       rows = truncated.selectColumns(RowLayout.listIndexes(keyCount, truncated.getColumnCount()));
     }
     Batch normalized = numberedLayout.normalizeRows(rows);
