@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * The first is the base; the others hold signed changes. Successive states share their larger runs.
  */
 public final class ViewState {
-  /** A run is merged with the later ones once it has at most this many times their rows. */
-  private static final int RUN_SIZE_RATIO = 8;
+  /**
+   * A run is merged with the later ones once it has at most this many times their rows. A lower
+   * ratio rewrites each row less often, and leaves more runs. See journal/dashboard-cpu.md.
+   */
+  private static final int RUN_SIZE_RATIO = 2;
+
+  /** The same for the base, which bounds the rows that a query reads beyond it. */
+  private static final int BASE_SIZE_RATIO = 4;
 
   /** Only a {@link Compaction} rewrites a larger run, so an advance takes a few milliseconds. */
   private static final int MAX_SMALL_RUN_ROW_COUNT = 8192;
@@ -68,7 +74,7 @@ public final class ViewState {
     while (!newRuns.isEmpty()
         && (viewChanges.hasCutoff
             || (!isLarge(newRuns.getLast())
-                && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount))) {
+                && isMergeDue(newRuns, newRuns.size() - 1, mergedRowCount)))) {
       mergedRuns.addFirst(newRuns.removeLast());
       mergedRowCount += mergedRuns.getFirst().getRowCount();
     }
@@ -92,8 +98,7 @@ public final class ViewState {
       end--;
     }
     for (int start = 0; start < end - 1; start++) {
-      if (runs.get(start).getRowCount()
-          <= RUN_SIZE_RATIO * countRows(runs.subList(start + 1, end))) {
+      if (isMergeDue(runs, start, countRows(runs.subList(start + 1, end)))) {
         Compaction compaction = new Compaction(definition, runs.subList(start, end), start == 0);
         if (compaction.estimateWorkingBytes() <= maxWorkingBytes) {
           return Optional.of(compaction);
@@ -159,6 +164,11 @@ public final class ViewState {
     RowLayout layout = definition.getLayout();
     return layout.normalizeRows(
         definition.truncateRows(layout.mergeRows(SortedRun.readAllRows(runs))));
+  }
+
+  private static boolean isMergeDue(List<SortedRun> runs, int index, long laterRowCount) {
+    return runs.get(index).getRowCount()
+        <= (index == 0 ? BASE_SIZE_RATIO : RUN_SIZE_RATIO) * laterRowCount;
   }
 
   private static boolean isLarge(SortedRun run) {
