@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
@@ -25,6 +26,9 @@ final class StallMonitor {
   private final Deque<Stall> stalls = new ArrayDeque<>();
   private OptionalLong wakeUpDueNanos = OptionalLong.empty();
 
+  /** Null until it is computed for the present {@link #stalls}. Each read barrier needs it. */
+  private @Nullable Duration recurringStall;
+
   StallMonitor(Ticker ticker) {
     this.ticker = ticker;
   }
@@ -40,6 +44,7 @@ final class StallMonitor {
     while (nowNanos - stalls.element().endNanos() > WINDOW.toNanos()) {
       stalls.remove();
     }
+    recurringStall = null;
   }
 
   /**
@@ -56,6 +61,13 @@ final class StallMonitor {
 
   /** Returns the longest duration that several recent stalls have reached. */
   synchronized Duration getRecurringStall() {
+    if (recurringStall == null) {
+      recurringStall = computeRecurringStall();
+    }
+    return recurringStall;
+  }
+
+  private Duration computeRecurringStall() {
     List<Duration> longest =
         stalls.stream()
             .map(Stall::duration)
