@@ -18,6 +18,11 @@ public record WorkKey(long tableId, int queryGroup) implements Comparable<WorkKe
     return new WorkKey(tableId, 1 + Math.floorMod(planShape, QUERY_GROUP_COUNT));
   }
 
+  /** The keyed views of a table share their arrangements, so their queries have one group. */
+  public static WorkKey ofKeyedViews(long tableId) {
+    return new WorkKey(tableId, 1 + QUERY_GROUP_COUNT);
+  }
+
   boolean isTable() {
     return queryGroup == 0;
   }

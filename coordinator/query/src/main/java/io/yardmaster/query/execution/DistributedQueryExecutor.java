@@ -187,7 +187,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
 
   /**
    * Returns whether a plan that is not heavy would have entries over the table with {@code
-   * tableId}, which advance with its loads.
+   * tableId}, which advance with its loads. It ignores keyed views.
    */
   public boolean canMaintainPlan(LogicalPlan plan, MetadataImage image, long tableId) {
     if (services.resultCache() == null) {
@@ -199,8 +199,12 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         services.createPhysicalPlan(plan, image, feedback, /* usesCache= */ true);
     return Iterables.any(
             Traverser.forTree(PhysicalPlan::getInputs).depthFirstPreOrder(physicalPlan),
-            node -> node instanceof PhysicalPlan.Gather gather && canMaintainStage(gather, tableId))
-        || new KeyedSubplans(services.resultCache(), image, services.pruner()).hasView(plan);
+            node -> node instanceof PhysicalPlan.Gather gather && canMaintainStage(gather, tableId));
+  }
+
+  /** Returns whether a keyed view can answer a subplan of {@code plan}. */
+  public boolean hasKeyedView(LogicalPlan plan, MetadataImage image) {
+    return new KeyedSubplans(services.resultCache(), image, services.pruner()).hasView(plan);
   }
 
   /** A list of keys is answered by seeks. */

@@ -110,9 +110,13 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       return null;
     }
     PlanCost cost = PlanCost.estimate(plan, image.catalog());
-    return !cost.isHeavy()
-            && cost.nodeCount() <= MAX_EXPRESSION_NODE_COUNT
-            && localExecutor.canMaintainPlan(plan, image, largest.getKey())
+    if (cost.isHeavy() || cost.nodeCount() > MAX_EXPRESSION_NODE_COUNT) {
+      return null;
+    }
+    if (localExecutor.hasKeyedView(plan, image)) {
+      return WorkKey.ofKeyedViews(largest.getKey());
+    }
+    return localExecutor.canMaintainPlan(plan, image, largest.getKey())
         ? WorkKey.ofQuery(largest.getKey(), shape)
         : null;
   }
