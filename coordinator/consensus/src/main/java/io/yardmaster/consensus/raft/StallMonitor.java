@@ -1,6 +1,5 @@
 package io.yardmaster.consensus.raft;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how long this process is kept from running, by how late one sleeping thread wakes up.

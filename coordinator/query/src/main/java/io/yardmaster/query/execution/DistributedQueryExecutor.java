@@ -198,8 +198,8 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     PhysicalPlan physicalPlan =
         services.createPhysicalPlan(plan, image, feedback, /* usesCache= */ true);
     return Iterables.any(
-            Traverser.forTree(PhysicalPlan::getInputs).depthFirstPreOrder(physicalPlan),
-            node -> node instanceof PhysicalPlan.Gather gather && canMaintainStage(gather, tableId));
+        Traverser.forTree(PhysicalPlan::getInputs).depthFirstPreOrder(physicalPlan),
+        node -> node instanceof PhysicalPlan.Gather gather && canMaintainStage(gather, tableId));
   }
 
   /** Returns whether a keyed view can answer a subplan of {@code plan}. */

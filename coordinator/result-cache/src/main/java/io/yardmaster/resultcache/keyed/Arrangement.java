@@ -120,8 +120,8 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
   }
 
   /**
-   * Adds the {@link WeightedRows} of {@code keys} in each run, with the {@code selected} columns, to
-   * {@code output}.
+   * Adds the {@link WeightedRows} of {@code keys} in each run, with the {@code selected} columns,
+   * to {@code output}.
    */
   void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
     runs.forEach(run -> run.readKeys(keys, selected, limit, output));

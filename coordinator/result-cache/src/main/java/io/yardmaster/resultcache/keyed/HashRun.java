@@ -147,8 +147,7 @@ public final class HashRun {
   public long computeChecksum(KeyedColumns selected) {
     int[] indexes = findIndexes(selected);
     return segments.stream()
-        .mapToLong(
-            segment -> WeightedRows.computeChecksum(segment.readAllRows(indexes)))
+        .mapToLong(segment -> WeightedRows.computeChecksum(segment.readAllRows(indexes)))
         .sum();
   }
 
@@ -178,7 +177,12 @@ public final class HashRun {
         end++;
       }
       if (end > start) {
-        addRows(segment, segment.findKeys(hashes.elements(), start, end, limit), indexes, limit, output);
+        addRows(
+            segment,
+            segment.findKeys(hashes.elements(), start, end, limit),
+            indexes,
+            limit,
+            output);
       }
     }
   }

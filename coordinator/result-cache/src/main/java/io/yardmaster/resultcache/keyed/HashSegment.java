@@ -112,7 +112,10 @@ final class HashSegment {
         + packedRows.getRetainedBytes();
   }
 
-  /** Returns the indexes of the rows with hashes from {@code low} to {@code high}, which have this prefix. */
+  /**
+   * Returns the indexes of the rows with hashes from {@code low} to {@code high}, which have this
+   * prefix.
+   */
   IntArrayList findRange(long low, long high, ReadLimit limit) {
     int start = getStart(getSlot(low));
     int end = getStart(getSlot(high) + 1);
@@ -173,7 +176,10 @@ final class HashSegment {
     return IntArrayList.wrap(rows, count);
   }
 
-  /** Returns the indexes of the rows in which {@code column}, an integer or a time, exceeds {@code maxValue}. */
+  /**
+   * Returns the indexes of the rows in which {@code column}, an integer or a time, exceeds {@code
+   * maxValue}.
+   */
   IntArrayList findRowsAbove(int column, long maxValue, ReadLimit limit) {
     IntArrayList rows = new IntArrayList();
     if (packedRows.getMaxValue(column) > maxValue) {

@@ -1,9 +1,5 @@
 package io.yardmaster.resultcache.keyed;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.yardmaster.resultcache.run.KeyNumbering;
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
@@ -25,10 +21,14 @@ import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.TypeKind;
+import io.yardmaster.resultcache.run.KeyNumbering;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the rows of a {@link KeyedPlan} for some keys. A change needs them before and after it,

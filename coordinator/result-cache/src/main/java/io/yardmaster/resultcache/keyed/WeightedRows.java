@@ -76,8 +76,8 @@ final class WeightedRows {
   }
 
   /**
-   * Returns the sum of {@code batches}, which have {@code types} and a weight. Each removed row must
-   * also be added.
+   * Returns the sum of {@code batches}, which have {@code types} and a weight. Each removed row
+   * must also be added.
    */
   static Batch sumBatches(List<Batch> batches, List<DataType> types) {
     Batch rows = cancelRemovals(concatenateBatches(batches, appendWeightType(types)));

@@ -41,8 +41,9 @@ final class RankOrder {
   }
 
   /**
-   * Returns all rows in this order, in which ties keep theirs. They form consecutive lists of {@code
-   * rowCounts}. The time is linear if each list is sorted, and their sizes fall geometrically.
+   * Returns all rows in this order, in which ties keep theirs. They form consecutive lists of
+   * {@code rowCounts}. The time is linear if each list is sorted, and their sizes fall
+   * geometrically.
    */
   int[] mergeLists(int[] rowCounts) {
     int[] merged = IntArrays.EMPTY_ARRAY;

@@ -1,11 +1,9 @@
 package io.yardmaster.resultcache.run;
 
-import io.yardmaster.admission.RequestControl;
-import com.google.common.math.LongMath;
 import com.google.common.collect.Iterables;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -13,9 +11,11 @@ import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges runs by the ranks of their keys. The dictionaries are merged in one pass, so no key is

@@ -278,7 +278,8 @@ public final class ViewDefinition {
       rows = numberedLayout.mergeRows(List.of(merger.readNumberedRows()));
     }
     if (isBase && truncation != null) {
-      Batch truncated = truncation.truncateSortedRows(
+      Batch truncated =
+          truncation.truncateSortedRows(
               merger.decodeKeys(rows).appendColumns(rows),
               getLeadingKeyCount(),
               Batch.createRowRange(0, rows.getRowCount()));

@@ -132,7 +132,8 @@ class ArrangementTest {
     rows.readKeys(
         KeySet.ofKeys(List.of(keyVector)), layout, new ReadLimit(Long.MAX_VALUE, memory), selected);
     // NULL has the hash of 0 or of the empty string, which no key has.
-    assertThat(sumRows(selected, layout)).isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
+    assertThat(sumRows(selected, layout))
+        .isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
 
     LocalDateTime bound = START.plusSeconds(995);
     Batch later =
