@@ -105,8 +105,11 @@ final class KeyedEvaluator implements AutoCloseable {
     if (inputs.hasSameSources(predecessor.inputs, plan)) {
       return previous.rows();
     }
-    if (!(plan instanceof KeyedPlan.Source source
-        && netRowsBySource.get(source.index()) instanceof HashRun netRows)) {
+    if (!(plan instanceof KeyedPlan.Source source)) {
+      return null;
+    }
+    HashRun netRows = netRowsBySource.get(source.index());
+    if (netRows == null) {
       return null;
     }
     List<Batch> batches = new ArrayList<>();

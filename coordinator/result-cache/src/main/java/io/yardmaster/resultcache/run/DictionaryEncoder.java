@@ -213,13 +213,6 @@ final class DictionaryEncoder {
     if (!values.hasIntegerSlots() || values.mayHaveNulls()) {
       return BatchSorter.sortBatch(Batch.of(values.size(), values), ASCENDING_KEYS, () -> {});
     }
-    // Sorting the values and looking up their rows is faster than an indirect sort.
-    long[] sortedValues = Arrays.copyOf(values.getSlots(), values.size());
-    Arrays.sort(sortedValues);
-    List<Batch> batches =
-        List.of(
-            Batch.of(values.size(), values),
-            Batch.of(values.size(), Vector.wrap(values.getType(), sortedValues)));
-    return KeyNumbering.create(List.of(values.getType()), batches).ids().getLast();
+    return RadixSort.sortRows(values.getSlots(), values.size());
   }
 }

@@ -28,8 +28,14 @@ public final class SubstringFilter {
 
   private final byte[] substring;
 
+  // Up to the first 8 bytes of the substring, and their bits.
+  private final long prefix;
+  private final long prefixMask;
+
   private SubstringFilter(byte[] substring) {
     this.substring = substring;
+    prefix = LittleEndian.readLong(Arrays.copyOf(substring, Long.BYTES), 0);
+    prefixMask = -1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - substring.length));
   }
 
   /** Returns null unless {@code predicate} is a LIKE of a column, with a literal character. */
@@ -121,6 +127,10 @@ public final class SubstringFilter {
   }
 
   private boolean matchesAt(byte[] text, int position) {
+    if (position <= text.length - Long.BYTES
+        && (LittleEndian.readLong(text, position) & prefixMask) != prefix) {
+      return false;
+    }
     return Arrays.equals(
         text, position, position + substring.length, substring, 0, substring.length);
   }

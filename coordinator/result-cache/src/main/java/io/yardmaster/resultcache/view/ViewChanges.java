@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,13 @@ public final class ViewChanges {
     List<Batch> results = DeltaEvaluator.evaluatePlan(view.getQueryPlan(), changedRows, memory);
     // An aggregate without keys returns a row even if no changed row passes its filter.
     results.removeIf(batch -> batch.getColumn(view.getLayout().getKeyCount()).getLong(0) == 0);
+    if (results.size() > 1) {
+      // The batches of one aggregate have distinct keys, so their concatenation needs no merge.
+      BatchBuilder groups = new BatchBuilder(view.getLayout().types());
+      results.forEach(groups::appendAll);
+      results.clear();
+      results.add(groups.build());
+    }
     return results;
   }
 
