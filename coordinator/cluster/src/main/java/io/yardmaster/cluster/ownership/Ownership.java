@@ -4,6 +4,7 @@ import io.yardmaster.metadata.proto.Job;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public interface Ownership {
 
   /** Counts a query that has run here as an owner's work. */
   void recordQuery(WorkKey key, long cpuNanos);
+
+  /**
+   * Returns the tables whose queries have recently run here, and now all go to other coordinators.
+   */
+  Set<Long> listFormerTableIds();
 
   /** Restores the master's assignments from {@code file}, and keeps that up to date. Blocks. */
   void attachPlanFile(OwnerPlanFile file);

@@ -1,12 +1,17 @@
 package io.yardmaster.cluster.ownership;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.proto.Job;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -21,11 +26,18 @@ public final class RendezvousOwnership implements Ownership {
   private static final long NANOS_PER_LOAD = 200_000;
   private static final long NANOS_PER_LOADED_BYTE = 10;
 
+  /** The result cache follows the loads for this long after a query. */
+  private static final Duration QUERY_HISTORY_DURATION = Duration.ofMinutes(16);
+
+  private static final int MAX_QUERY_HISTORY_SIZE = 10_000;
+
   private final String ownAddress;
   private final Supplier<List<CoordinatorStatus>> liveCoordinators;
   private final Predicate<String> isPeerHealthy;
   private final EventLoop clock;
   private final OwnerExchange exchange;
+  private final Map<WorkKey, Long> queryNanosByKey =
+      CacheBuilder.newBuilder().maximumSize(MAX_QUERY_HISTORY_SIZE).<WorkKey, Long>build().asMap();
   private final OwnerCounts ownerCounts =
       new OwnerCounts(Runtime.getRuntime().availableProcessors());
 
@@ -111,6 +123,27 @@ public final class RendezvousOwnership implements Ownership {
   @Override
   public void recordQuery(WorkKey key, long cpuNanos) {
     exchange.recordWork(key, cpuNanos);
+    queryNanosByKey.put(key, clock.nanoTime());
+  }
+
+  @Override
+  public Set<Long> listFormerTableIds() {
+    long minNanos = clock.nanoTime() - QUERY_HISTORY_DURATION.toNanos();
+    queryNanosByKey.values().removeIf(nanos -> nanos - minNanos < 0);
+    OwnerRanking ranking = exchange.getRanking();
+    List<String> addresses = listEligibleOwners();
+    Set<Long> tableIds = new HashSet<>();
+    Set<Long> ownedTableIds = new HashSet<>();
+    for (WorkKey key : queryNanosByKey.keySet()) {
+      tableIds.add(key.tableId());
+      if (!ownedTableIds.contains(key.tableId())
+          && ranking
+              .rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT)
+              .contains(ownAddress)) {
+        ownedTableIds.add(key.tableId());
+      }
+    }
+    return Sets.difference(tableIds, ownedTableIds);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.yardmaster.cluster.ownership;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,22 @@ class RendezvousOwnershipTest {
   }
 
   @Test
+  void listsATableAsFormerOnceAllItsQueriesHaveOtherOwners() {
+    WorkKey first = WorkKey.ofQuery(TABLE_ID, 1);
+    WorkKey second = WorkKey.ofQuery(TABLE_ID, 2);
+    String ownAddress = createOwnership("c:9010").listQueryOwners(first).getLast();
+    List<String> others = addresses.stream().filter(not(ownAddress::equals)).limit(2).toList();
+    Ownership ownership = createOwnership(ownAddress);
+    ownership.recordQuery(first, 1);
+    ownership.recordQuery(second, 1);
+
+    assignOwners(Map.of(first, others));
+    assertThat(ownership.listFormerTableIds()).isEmpty();
+    assignOwners(Map.of(first, others, second, others));
+    assertThat(ownership.listFormerTableIds()).containsExactly(TABLE_ID);
+  }
+
+  @Test
   void movesOnlyTablesOfRemovedCoordinator() {
     List<String> earlierOwners = listDeltaOwners("c:9010");
 
@@ -121,6 +139,13 @@ class RendezvousOwnershipTest {
   void givesBuildPrecedenceToLowerAddress() {
     assertThat(createOwnership("d:9010").hasBuildPrecedence("c:9010")).isTrue();
     assertThat(createOwnership("c:9010").hasBuildPrecedence("d:9010")).isFalse();
+  }
+
+  private void assignOwners(Map<WorkKey, List<String>> assignments) {
+    exchange.updatePlan(
+        ClusterStatus.newBuilder()
+            .setOwnerPlan(new OwnerRanking(assignments, Set.of()).encodePlan())
+            .build());
   }
 
   private List<String> listDeltaOwners(String ownAddress) {

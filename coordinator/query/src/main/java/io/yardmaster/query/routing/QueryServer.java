@@ -75,9 +75,10 @@ final class QueryServer {
   private final OwnedQueryLimiter limiter;
   private final Admission admission;
   private final QueryExecutor executor;
+  private final CallerWatchdog callerWatchdog;
   private final Counter servedQueries;
 
-  /** Each future completes when its query is cancelled. */
+  /** Each future completes when its query is cancelled, or has ended. */
   private final Map<Long, CompletableFuture<Void>> cancellationsByQueryId =
       new ConcurrentHashMap<>();
 
@@ -90,6 +91,7 @@ final class QueryServer {
     this.cluster = cluster;
     this.admission = admission;
     this.executor = executor;
+    callerWatchdog = new CallerWatchdog(admission.getClock(), cluster.health()::getStatus);
     servedQueries = cluster.meterRegistry().counter("yardmaster.query.routing.served");
     Gauge.builder("yardmaster.query.routing.running", cancellationsByQueryId::size)
         .register(cluster.meterRegistry());
@@ -109,13 +111,13 @@ final class QueryServer {
   private CompletableFuture<RunQueryReply> answerPeer(RunQueryRequest request) {
     return runCancellable(
         request.getQueryId(),
-        cancellation ->
-            cluster
-                .metadata()
-                .awaitImage(
-                    image -> image.journalIndex() >= request.getJournalIndex(), IMAGE_TIMEOUT)
-                .thenApplyAsync(
-                    _ -> runPeerQuery(request, cancellation), Thread::startVirtualThread));
+        cancellation -> {
+          callerWatchdog.watchCaller(request.getCallerAddress(), cancellation);
+          return cluster
+              .metadata()
+              .awaitImage(image -> image.journalIndex() >= request.getJournalIndex(), IMAGE_TIMEOUT)
+              .thenApplyAsync(_ -> runPeerQuery(request, cancellation), Thread::startVirtualThread);
+        });
   }
 
   private CompletableFuture<CancelQueryReply> cancelQuery(CancelQueryRequest request) {
@@ -130,7 +132,12 @@ final class QueryServer {
       long queryId, Function<CompletableFuture<Void>, CompletableFuture<T>> task) {
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     cancellationsByQueryId.put(queryId, cancellation);
-    return task.apply(cancellation).whenComplete((_, _) -> cancellationsByQueryId.remove(queryId));
+    return task.apply(cancellation)
+        .whenComplete(
+            (_, _) -> {
+              cancellationsByQueryId.remove(queryId);
+              cancellation.complete(null);
+            });
   }
 
   /** The image is at or after the caller's read barrier (S8), and has the caller's catalog. */

@@ -272,6 +272,7 @@ final class RoutedQuery implements QueryResult {
         .setTimeoutMillis(options.timeout().toMillis())
         .setMemoryLimitBytes(options.memoryLimitBytes())
         .setNeedsProfile(request.needsProfile())
+        .setCallerAddress(services.ownAddress)
         .setPlanShape(request.planShape())
         .setTableId(key.tableId())
         .setQueryGroup(key.queryGroup())

@@ -261,6 +261,22 @@ class KeyedViewTest {
   }
 
   @Test
+  void releasesAViewWhoseTableHasMoved() {
+    buildView(createJoin(Kind.INNER));
+    fixture.advanceClock(Duration.ofMinutes(2));
+    assertThat(getKeyedBytes()).isPositive();
+
+    warehouse
+        .getImage()
+        .partitions()
+        .values()
+        .forEach(partition -> fixture.formerTableIds.add(partition.tableId()));
+    fixture.advanceClock(Duration.ofMinutes(2));
+
+    assertNothingIsRetained();
+  }
+
+  @Test
   void scansIfTheRowsDoNotFit() {
     startExecutor("16KiB");
     LogicalPlan plan = createJoin(Kind.INNER);

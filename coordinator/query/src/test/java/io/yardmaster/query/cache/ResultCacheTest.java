@@ -477,6 +477,21 @@ class ResultCacheTest {
   }
 
   @Test
+  void releasesTheIdleEntriesOfATableThatHasMoved() {
+    runRepeatedly(dashboard, 2);
+    fixture.advanceClock(Duration.ofSeconds(30));
+    assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
+    runRepeatedly(dashboard, 1);
+
+    fixture.formerTableIds.add(events.id());
+    fixture.advanceClock(Duration.ofSeconds(10));
+    assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
+    fixture.advanceClock(Duration.ofSeconds(20));
+
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+  }
+
+  @Test
   void dropsAllEntriesAndRaisesAnAlertOnlyIfOneDiffersFromAScan() {
     runRepeatedly(dashboard, 2);
     warehouse.loadRandomRows(events, 200, random);

@@ -28,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +46,7 @@ public final class ExecutorFixture {
   public final FakeStorageNodes nodes;
   public final FakeDeltaSource deltas;
   public final List<String> alerts = new CopyOnWriteArrayList<>();
+  public final Set<Long> formerTableIds = ConcurrentHashMap.newKeySet();
   public final Admission admission;
   public final QueryExecutor executor;
   private ResultCache cache;
@@ -94,6 +97,7 @@ public final class ExecutorFixture {
                             Runnable::run,
                             Runnable::run,
                             new Random(1),
+                            () -> formerTableIds,
                             alerts::add),
                         disk));
   }

@@ -3,12 +3,14 @@ package io.yardmaster.resultcache.store;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.Budget;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +107,20 @@ final class EntryStore {
     }
     evictEntriesFor(0);
     return maintainedEntries;
+  }
+
+  /**
+   * Removes the entries of the selected partitions that no query has used for {@code minIdleTime}.
+   */
+  void removeIdleEntries(LongPredicate partitionIdFilter, Duration minIdleTime) {
+    long nowNanos = services.clock().nanoTime();
+    for (CacheEntry entry : entries.values()) {
+      if (partitionIdFilter.test(entry.getKey().partitionId())
+          && !entry.isBuilding()
+          && entry.getStatistics().getIdleTime(nowNanos).compareTo(minIdleTime) > 0) {
+        removeEntry(entry);
+      }
+    }
   }
 
   void removeAllEntries() {

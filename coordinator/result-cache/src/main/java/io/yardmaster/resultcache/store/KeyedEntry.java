@@ -119,6 +119,12 @@ final class KeyedEntry {
     return costs;
   }
 
+  /** Returns false while a build runs, since queries may be waiting for it. */
+  synchronized boolean isUnusedFor(Duration duration) {
+    return services.getNanoTime() - lastUseNanos > duration.toNanos()
+        && queues.stream().allMatch(queue -> queue.getBuildEnd().isDone());
+  }
+
   synchronized boolean hasStates() {
     return !queues.isEmpty() && queues.getFirst().getState() != null;
   }

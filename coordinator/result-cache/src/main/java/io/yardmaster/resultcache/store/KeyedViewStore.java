@@ -11,8 +11,10 @@ import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.disk.Snapshot;
 import io.yardmaster.resultcache.keyed.KeyedView;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The entries of all keyed views, and the arrangements that they share. Thread-safe. */
 public final class KeyedViewStore {
@@ -96,6 +98,19 @@ public final class KeyedViewStore {
 
   void refreshArrangements(MetadataImage image) {
     arrangements.sweepEntries(image);
+  }
+
+  /** Like {@link EntryStore#removeIdleEntries}. Their arrangements expire a minute later. */
+  void removeIdleEntries(LongPredicate partitionIdFilter, Duration minIdleTime) {
+    entries
+        .asMap()
+        .values()
+        .removeIf(
+            entry ->
+                entry.isUnusedFor(minIdleTime)
+                    && entry.getView().sources().stream()
+                        .flatMap(source -> source.partitionIds().stream())
+                        .anyMatch(partitionIdFilter::test));
   }
 
   void removeAllEntries() {

@@ -6,6 +6,7 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.disk.DiskCache;
 import io.yardmaster.resultcache.disk.DiskContext;
@@ -14,8 +15,10 @@ import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,9 @@ public final class ResultCache {
    * work of the recovery, so for this long a large miss builds at once.
    */
   private static final Duration RECOVERY_DURATION = Duration.ofMinutes(1);
+
+  /** A new owner copies the entries of its frequent queries from the former one in this time. */
+  private static final Duration MOVED_ENTRY_RETENTION = Duration.ofSeconds(20);
 
   private final CacheEnvironment environment;
   private final EntryServices services;
@@ -204,8 +210,25 @@ public final class ResultCache {
         .schedule(SWEEP_INTERVAL, () -> environment.buildExecutor().execute(this::sweepEntries));
   }
 
+  /** A coordinator that has lost a table for lack of CPU time must stop following its loads. */
+  private void removeMovedEntries() {
+    Set<Long> tableIds = environment.formerTableIds().get();
+    if (tableIds.isEmpty()) {
+      return;
+    }
+    MetadataImage image = environment.newestImage().get();
+    LongPredicate hasMoved =
+        partitionId -> {
+          Partition partition = image.partitions().get(partitionId);
+          return partition != null && tableIds.contains(partition.tableId());
+        };
+    store.removeIdleEntries(hasMoved, MOVED_ENTRY_RETENTION);
+    keyedViews.removeIdleEntries(hasMoved, MOVED_ENTRY_RETENTION);
+  }
+
   private void sweepEntries() {
     scheduleSweep();
+    removeMovedEntries();
     List<CacheEntry> entries = auditor.auditEntries(store.removeExpiredStates());
     refresher.refreshEntries(entries, environment.newestImage().get());
     prefetcher.prefetchPane(entries, environment.newestImage().get());
