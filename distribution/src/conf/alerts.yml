@@ -43,6 +43,14 @@ groups:
         annotations:
           summary: "{{ $value }} storage nodes answer no heartbeat."
           runbook: docs/monitoring.md#nodedead
+      - alert: YardmasterNodeSlow
+        expr: max by (backend_id, phase) (yardmaster_slow_node_latency_seconds) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage node {{ $labels.backend_id }} takes {{ $value | humanizeDuration }} for a {{ $labels.phase }}, far longer than the others."
+          tables: '{{ range printf "max by (tables) (yardmaster_slow_node_latency_seconds{backend_id=%q, phase=%q, tables!=%q})" $labels.backend_id $labels.phase "" | query }}{{ .Labels.tables }}; {{ end }}see information_schema.slow_backends'
+          runbook: docs/monitoring.md#nodeslow
       - alert: YardmasterPublishStuck
         expr: max(yardmaster_cluster_oldest_unpublished_seconds) > 60
         for: 1m

@@ -49,6 +49,19 @@ tests:
         values: 0+100x200
       - series: 'yardmaster_routine_load_lag_seconds{database="freight", name="scans"}'
         values: 200x59 400x140
+      - series: 'yardmaster_slow_node_latency_seconds{backend_id="", phase="", tables=""}'
+        values: 0x200
+      - series: 'yardmaster_slow_node_latency_seconds{backend_id="7", phase="write", tables="freight.scans"}'
+        values: _x60 0.25x140
+    alert_rule_test:
+      - alertname: YardmasterNodeSlow
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning, backend_id: "7", phase: write}
+            exp_annotations:
+              summary: Storage node 7 takes 250ms for a write, far longer than the others.
+              tables: freight.scans; see information_schema.slow_backends
+              runbook: docs/monitoring.md#nodeslow
     promql_expr_test:
       - expr: count_over_time(ALERTS[1h])
         eval_time: 59m
@@ -62,6 +75,7 @@ tests:
           - {labels: '{alertname="YardmasterCoordinatorRecovering"}', value: 1}
           - {labels: '{alertname="YardmasterFrequentElections"}', value: 1}
           - {labels: '{alertname="YardmasterNodeDead"}', value: 1}
+          - {labels: '{alertname="YardmasterNodeSlow"}', value: 1}
           - {labels: '{alertname="YardmasterPublishStuck"}', value: 1}
           - {labels: '{alertname="YardmasterRepairStalled"}', value: 1}
           - {labels: '{alertname="YardmasterOperatorAlert"}', value: 1}

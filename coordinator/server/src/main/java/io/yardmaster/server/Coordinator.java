@@ -1,5 +1,6 @@
 package io.yardmaster.server;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -56,6 +57,9 @@ import io.yardmaster.server.monitoring.MonitoringRoutes;
 import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.activity.ActivityService;
+import io.yardmaster.statement.activity.ActivitySettings;
+import io.yardmaster.statement.activity.NodeCallMeter;
 import io.yardmaster.statement.index.IndexBuild;
 import io.yardmaster.statement.rewrite.RewriteJob;
 import io.yardmaster.statement.routineload.RoutineLoadAccess;
@@ -95,6 +99,7 @@ public final class Coordinator implements AutoCloseable {
               AdmissionSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
+              ActivitySettings.ALL,
               List.<Setting<?>>of(
                   ReplicaCheck.INTERVAL,
                   RoutineLoadService.ALLOWED_BROKERS,
@@ -182,7 +187,10 @@ public final class Coordinator implements AutoCloseable {
   private void startComponents() {
     MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()));
     NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
-    ClusterContext cluster = joinCluster(stateMachine, transport);
+    NodeCallMeter nodeCalls =
+        new NodeCallMeter(
+            transport, Ticker.systemTicker(), settings.get(ActivitySettings.SLOW_NODE_THRESHOLD));
+    ClusterContext cluster = joinCluster(stateMachine, transport, nodeCalls);
     cluster
         .ownership()
         .attachPlanFile(
@@ -195,10 +203,11 @@ public final class Coordinator implements AutoCloseable {
             Thread::startVirtualThread,
             registry);
     cluster.ownership().attachDelayMeter(delayMeter::getDelayNanos);
-    serveClients(cluster, transport, delayMeter);
+    serveClients(cluster, transport, delayMeter, nodeCalls);
   }
 
-  private ClusterContext joinCluster(MetadataStateMachine stateMachine, NettyTransport transport) {
+  private ClusterContext joinCluster(
+      MetadataStateMachine stateMachine, NettyTransport transport, NodeCallMeter nodeCalls) {
     RaftJournal<AppliedEntry> journal =
         addComponent(
             RaftJournal.start(
@@ -214,7 +223,7 @@ public final class Coordinator implements AutoCloseable {
             new SecureRandom(),
             stateMachine,
             journal,
-            transport,
+            nodeCalls,
             transport,
             transport,
             registry),
@@ -235,7 +244,10 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void serveClients(
-      ClusterContext cluster, NettyTransport transport, SchedulingDelayMeter delayMeter) {
+      ClusterContext cluster,
+      NettyTransport transport,
+      SchedulingDelayMeter delayMeter,
+      NodeCallMeter nodeCalls) {
     SqlTextParser parser = new SqlTextParser();
     Budget planCacheMemory = admission.getMemory(MemoryShare.PLAN_CACHE);
     planCacheMemory.reserve(planCacheMemory.getLimit());
@@ -272,6 +284,13 @@ public final class Coordinator implements AutoCloseable {
             new RoutingQueryExecutor(cluster, admission, delayMeter, executor),
             loads,
             routineLoads);
+    new ActivityService(
+            cluster,
+            sessions.getDiagnostics().activity(),
+            sessions.getDiagnostics().tableMetrics(),
+            nodeCalls,
+            addComponent(new ThreadEventLoop("activity")))
+        .start();
 
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);

@@ -7,6 +7,8 @@ import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.routineload.RoutineLoadService;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.statement.activity.ActivityRecorder;
+import io.yardmaster.statement.activity.TableMetrics;
 import io.yardmaster.statement.diagnostics.Diagnostics;
 import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.diagnostics.TrafficCounters;
@@ -45,7 +47,13 @@ public final class SessionManager {
     this.admission = admission;
     this.registry = new SessionRegistry(cluster);
     this.globalVariables = SessionVariables.fromSettings(cluster.settings());
-    this.diagnostics = new Diagnostics(new Incidents(cluster, loads), new TrafficCounters());
+    this.diagnostics =
+        new Diagnostics(
+            new Incidents(cluster, loads),
+            new TrafficCounters(),
+            new ActivityRecorder(System.currentTimeMillis()),
+            new TableMetrics(cluster.meterRegistry(), cluster.metadata()::getImage));
+    loads.setObserver(diagnostics);
     this.dispatcher =
         new StatementDispatcher(
             parser,

@@ -88,7 +88,7 @@ public record StreamLoadReply(
   }
 
   /** Returns whether this request's own rows were committed or pre-committed. */
-  public boolean isLoaded() {
+  private boolean isLoaded() {
     return outcome instanceof Finished(LoadResult result) && !result.duplicate();
   }
 

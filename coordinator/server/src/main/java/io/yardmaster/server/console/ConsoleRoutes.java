@@ -2,8 +2,10 @@ package io.yardmaster.server.console;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import io.yardmaster.cluster.ClusterContext;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Serves the console. Its files are public; its data, which quotes statements, needs ADMIN_PRIV.
@@ -48,6 +51,7 @@ public final class ConsoleRoutes {
       new RpcMethod<>("console.traffic", Empty.parser(), StringValue.parser());
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_ANALYZED_TABLE_COUNT = 50;
   private static final int MAX_FAILED_LOAD_COUNT = 8;
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
@@ -56,12 +60,14 @@ public final class ConsoleRoutes {
   private final SessionManager sessions;
   private final TableSummaries tables = new TableSummaries();
   private final RoutineLoadService routineLoads;
+  private final AnalysisCollector analyses;
 
   public ConsoleRoutes(
       ClusterContext cluster, SessionManager sessions, RoutineLoadService routineLoads) {
     this.routineLoads = routineLoads;
     this.cluster = cluster;
     this.sessions = sessions;
+    this.analyses = new AnalysisCollector(cluster);
   }
 
   public void addRoutes(HttpRouter router, BasicAuthentication authentication) {
@@ -70,8 +76,11 @@ public final class ConsoleRoutes {
     registerMethod(GET_TRAFFIC, sessions.getDiagnostics().traffic()::getTotals);
     addFile(router, "/", "index.html", "text/html");
     addFile(router, "/console.css", "console.css", "text/css");
-    addFile(router, "/console.js", "console.js", "text/javascript");
+    for (String script : List.of("console.js", "analysis.js", "page.js")) {
+      addFile(router, "/" + script, script, "text/javascript");
+    }
     router.addRoute("GET", "/console/overview", authentication.requireUser(this::getOverview));
+    router.addRoute("GET", "/console/analysis", authentication.requireUser(this::getAnalysis));
     router.addRoute("GET", "/console/label", authentication.requireUser(this::getLabelHistory));
   }
 
@@ -112,6 +121,18 @@ public final class ConsoleRoutes {
                 Lists.transform(failedLoads, FailedLoad::fromIncident),
                 routineLoadRows.join()))
         .toFuture();
+  }
+
+  /** The parameter {@code tables} has the ids of the tables that the page shows. */
+  private CompletableFuture<HttpReply> getAnalysis(HttpCall call, Identity identity) {
+    identity.checkGlobalPrivilege(cluster.metadata().getImage(), Privilege.ADMIN_PRIV);
+    List<Long> tableIds =
+        Splitter.on(',')
+            .splitToStream(call.findQueryParameter("tables").orElse(""))
+            .flatMap(text -> Stream.ofNullable(Longs.tryParse(text)))
+            .limit(MAX_ANALYZED_TABLE_COUNT)
+            .toList();
+    return HttpReply.ofSuccess(analyses.collectAnalysis(tableIds)).toFuture();
   }
 
   private CompletableFuture<HttpReply> getLabelHistory(HttpCall call, Identity identity) {

@@ -47,6 +47,7 @@ record Overview(
       TrafficCounters.@Nullable Totals traffic) {}
 
   record NodeRow(
+      long id,
       String address,
       String zone,
       boolean alive,
@@ -129,6 +130,7 @@ record Overview(
               NodeStatus health = statuses.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
               rows.add(
                   new NodeRow(
+                      nodeId,
                       node.getAddress(),
                       node.getZone(),
                       health.getAlive(),

@@ -108,7 +108,7 @@ final class StreamLoadRoutes {
         .thenApply(reply -> ownsLabel ? reply.withDuplicateAsSuccess() : reply)
         .thenApply(
             reply -> {
-              recordLoad(request, identity, reply);
+              recordFailure(request, identity, reply);
               return toHttpReply(request, reply, call.encrypted());
             });
   }
@@ -127,19 +127,8 @@ final class StreamLoadRoutes {
             .buildKeepingLast();
   }
 
-  private void recordLoad(StreamLoadRequest request, Identity identity, StreamLoadReply reply) {
+  private void recordFailure(StreamLoadRequest request, Identity identity, StreamLoadReply reply) {
     RowReport rows = reply.rows();
-    if (reply.isLoaded()) {
-      metadata
-          .getImage()
-          .catalog()
-          .findTable(request.database(), request.table())
-          .ifPresent(
-              table ->
-                  diagnostics
-                      .traffic()
-                      .countLoad(table.id(), rows.getValidCount(), reply.twoPhase()));
-    }
     StreamLoadReply.Timing timing = reply.timing();
     reply
         .findFailure()

@@ -83,7 +83,7 @@ final class ResponseWriter {
 
     void finishResponse(StatementResult result, int status) {
       if (!types.isEmpty()) {
-        writeEndOfRows(status);
+        writeEndOfRows(status, result.warningCount());
       } else {
         writeOk(result, status);
       }
@@ -152,10 +152,14 @@ final class ResponseWriter {
   }
 
   void writeEndOfRows(int status) {
+    writeEndOfRows(status, /* warningCount= */ 0);
+  }
+
+  private void writeEndOfRows(int status, int warningCount) {
     if (handshake.getCapabilities().contains(Capabilities.DEPRECATE_EOF)) {
-      writeOkPacket(EOF_HEADER, StatementResult.EMPTY, status);
+      writeOkPacket(EOF_HEADER, new StatementResult(0, "", warningCount), status);
     } else {
-      packets.beginPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(status);
+      packets.beginPacket().writeByte(EOF_HEADER).writeShortLE(warningCount).writeShortLE(status);
       packets.endPacket();
     }
   }

@@ -1,15 +1,22 @@
-// Polls /console/overview and renders it. Text from the cluster enters the page only as textContent.
+// Polls /console/overview and /console/analysis, and renders them.
+import { EMPTY_ANALYSIS, describeNodeLatency, groupSlowNodes, listSlowNodeAlerts, listTableCells, renderAnalysis } from "./analysis.js";
+import { find, formatMillis, formatNumber, formatOptional, formatTime, renderRows, setText, updateChildren, updateText } from "./page.js";
+
 const REFRESH_MILLIS = 2000;
 const OVERVIEW_TIMEOUT_MILLIS = 4000;
 const LABEL_TIMEOUT_MILLIS = 15000;
 const FAILOVER_NOTICE_MILLIS = 600000;
 const CHART_POINT_COUNT = 60;
 const MAX_ROW_COUNT = 8;
+const MAX_TABLE_COUNT = 12;
+const MAX_ANALYZED_TABLE_COUNT = 50; // More than are shown, because the ranking changes with each refresh.
 
 const NODE_METRICS = {
   rowsets: (node) => node.highestRowsetCount,
   replicas: (node) => node.replicaCount,
   disk: (node) => Math.round(100 - (100 * node.diskAvailableBytes) / node.diskTotalBytes) || 0,
+  write: (node) => analysis.nodeMillis[node.id]?.write ?? 0,
+  scan: (node) => analysis.nodeMillis[node.id]?.scan ?? 0,
 };
 
 const LABEL_MEANINGS = {
@@ -38,29 +45,13 @@ let refreshLabel;
 let failover;
 let lastMasterTimeMillis;
 let overview;
+let analysis = EMPTY_ANALYSIS;
+let analysisError;
+let isFetchingAnalysis = false;
+let rankedTables = [];
 let selectedNodeIndex;
 
-const find = (selector) => document.querySelector(selector);
-const setText = (selector, text) => updateText(find(selector), text);
-const formatTime = (millis) => new Date(millis).toLocaleString("sv");
 const hasMaster = () => overview.confirmed;
-const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
-
-function formatMillis(millis) {
-  return millis < 1000 ? `${formatNumber(millis)} ms` : `${formatNumber(millis / 1000)} s`;
-}
-
-/** Leaves unchanged text alone, because an assignment clears the selection in it. */
-function updateText(element, text) {
-  if (element.textContent !== String(text)) element.textContent = text;
-}
-
-/** Keeps the elements that `parent` has, so that a selection in unchanged text survives. */
-function updateChildren(parent, tagName, items, updateChild) {
-  while (parent.children.length > items.length) parent.lastElementChild.remove();
-  items.forEach((item, index) =>
-    updateChild(parent.children[index] ?? parent.appendChild(document.createElement(tagName)), item));
-}
 
 async function fetchData(path, timeoutMillis) {
   const headers = { authorization };
@@ -110,10 +101,6 @@ function formatQuantile(buckets, count, quantile) {
   return formatMillis(Number(lowerBound) + ((upperBound - lowerBound) * (rank - lowerCount)) / (upperCount - lowerCount));
 }
 
-function renderRows(selector, rows) {
-  updateChildren(find(selector), "tr", rows, (row, cells) => updateChildren(row, "td", cells, updateText));
-}
-
 function renderTraffic(kind, previous) {
   const { count, rate, buckets } = measureTraffic(kind, overview.coordinators, previous);
   const history = [...rateHistories[kind], { rate, startMillis: previous.timeMillis }].slice(-CHART_POINT_COUNT);
@@ -153,19 +140,28 @@ function renderCoordinators(previous) {
   ]));
 }
 
-function renderTables(previous) {
+function rankTables(previous) {
   const previousVersions = new Map(previous.tables.map((table) => [table.id, table.visibleVersions]));
-  const tables = overview.tables
+  rankedTables = overview.tables
     .map((table) => {
       const [loads, rows, queries] = ["loads", "rows", "queries"]
         .map((name) => measureCounter((traffic) => traffic.tables[table.id]?.[name], previous));
       const versions = computeRate(table.visibleVersions - previousVersions.get(table.id), previous);
       return { ...table, loads, rows, queries, versions };
     })
-    .sort((a, b) => isStalled(b) - isStalled(a) || b.loads + b.queries - (a.loads + a.queries) || b.versions - a.versions)
-    .slice(0, MAX_ROW_COUNT);
-  renderRows("#tables", tables.map(({ name, loads, rows, queries, versions, unpublishedVersions }) =>
-    [name, ...[loads, rows, queries, versions].map(formatNumber), unpublishedVersions]));
+    .sort((a, b) => isStalled(b) - isStalled(a) || b.loads + b.queries - (a.loads + a.queries) || b.versions - a.versions);
+}
+
+function listMatchingTables() {
+  const filter = find("#table-filter").value.trim().toLowerCase();
+  return rankedTables.filter((table) => table.name.toLowerCase().includes(filter));
+}
+
+function renderTables() {
+  const tables = listMatchingTables();
+  renderRows("#tables", tables.slice(0, MAX_TABLE_COUNT).map(({ id, name, loads, rows, queries, versions, unpublishedVersions }) =>
+    [name, ...[loads, rows, queries, versions].map(formatNumber), unpublishedVersions, ...listTableCells(analysis, id)]));
+  setText("#table-count", `${formatNumber(Math.min(tables.length, MAX_TABLE_COUNT))} of ${formatNumber(tables.length)} tables`);
 }
 
 function isStalled(table) {
@@ -180,7 +176,7 @@ function renderFailedLoads() {
 function renderRoutineLoads() {
   find("#routine-load-panel").hidden = overview.routineLoads.length === 0;
   renderRows("#routine-loads", overview.routineLoads.map(({ name, state, lagRecords, lagSeconds, rejectedRows, message }) =>
-    [name, state, ...[lagRecords, lagSeconds, rejectedRows].map((value) => (value == null ? "–" : formatNumber(value))), message]));
+    [name, state, ...[lagRecords, lagSeconds, rejectedRows].map((value) => formatOptional(value, formatNumber)), message]));
 }
 
 function renderStatements() {
@@ -197,7 +193,7 @@ function describeNode(node) {
   const causeWithoutClassNames = node.error.replaceAll(/([\w$]+\.)+[\w$]*(Exception|Error):? ?|\w+\(\.\.\) failed[^:]*: /g, "");
   if (!node.alive) return `${name} is dead: ${causeWithoutClassNames || "it does not answer"}`;
   return `${name}: ${formatNumber(node.replicaCount)} replicas, ` +
-    `highest rowset count ${node.highestRowsetCount}, disk ${NODE_METRICS.disk(node)}% full`;
+    `highest rowset count ${node.highestRowsetCount}, disk ${NODE_METRICS.disk(node)}% full${describeNodeLatency(analysis, node.id)}`;
 }
 
 /** Updates the cells in place, so that focus and tooltips survive a refresh. */
@@ -208,10 +204,12 @@ function renderNodes() {
   }
   const values = overview.nodes.map(NODE_METRICS[find("#node-metric").value]);
   const highestValue = Math.max(1, ...values);
+  const slowNodes = groupSlowNodes(analysis);
   overview.nodes.forEach((node, index) => {
     const cell = map.children[index];
     cell.title = describeNode(node);
     cell.classList.toggle("dead", !node.alive);
+    cell.classList.toggle("slow", node.alive && slowNodes.has(node.id));
     cell.style.setProperty("--shade", `${(100 * values[index]) / highestValue}%`);
   });
   setText("#node-scale", `from 0 to ${formatNumber(highestValue)}`);
@@ -238,6 +236,8 @@ function* listAlerts() {
   for (const member of coordinators.filter(({ activity }) => !activity)) {
     yield `${member.name || member.address} is unreachable, so its traffic and failed loads are missing.`;
   }
+  if (analysisError) yield `Slow nodes, latencies and costly statements are unknown: ${analysisError}`;
+  yield* listSlowNodeAlerts(analysis);
   const damaged = tables
     .filter(({ damage }) => damage.degradedCount > 0)
     .sort((a, b) => b.damage.unreadableCount - a.damage.unreadableCount || b.damage.unwritableCount - a.damage.unwritableCount);
@@ -250,8 +250,9 @@ function renderSummary() {
   const { coordinators, epoch, nodes, repair } = overview;
   const master = coordinators.find((member) => member.role === "master" && member.activity);
   const aliveCount = nodes.filter((node) => node.alive).length;
+  const slowCount = groupSlowNodes(analysis).size;
   setText("#summary", hasMaster()
-    ? `Master ${master?.name ?? "unreachable"} · epoch ${epoch} · ${aliveCount} of ${nodes.length} nodes alive`
+    ? `Master ${master?.name ?? "unreachable"} · epoch ${epoch} · ${aliveCount} of ${nodes.length} nodes alive${slowCount ? `, ${slowCount} slow` : ""}`
     : "No master");
   find("#storage").classList.toggle("outdated", !hasMaster());
   setText("#repair", `Repair: ${formatNumber(repair.pendingTablets)} tablets pending, ` +
@@ -271,7 +272,8 @@ function renderOverview(latest) {
   renderStatements();
   renderFailedLoads();
   renderRoutineLoads();
-  renderTables(previous);
+  rankTables(previous);
+  renderTables();
   renderCoordinators(previous);
   if (previous !== latest) {
     Object.keys(rateHistories).forEach((kind) => renderTraffic(kind, previous));
@@ -316,6 +318,24 @@ async function pollOverview() {
   if (reason) return renderLostConnection(reason);
   renderOverview(value);
   refreshLabel?.();
+  refreshAnalysis();
+}
+
+/** Has its own request, so that a coordinator or node that answers late does not delay the overview. */
+async function refreshAnalysis() {
+  if (isFetchingAnalysis) return;
+  isFetchingAnalysis = true;
+  const usedAuthorization = authorization;
+  const tableIds = listMatchingTables().slice(0, MAX_ANALYZED_TABLE_COUNT).map((table) => table.id);
+  const [{ value, reason }] = await Promise.allSettled([fetchData(`console/analysis?tables=${tableIds}`, OVERVIEW_TIMEOUT_MILLIS)]);
+  isFetchingAnalysis = false;
+  if (!overview || authorization !== usedAuthorization || find("main").classList.contains("outdated")) return;
+  analysis = value ?? EMPTY_ANALYSIS;
+  analysisError = reason?.message;
+  renderAnalysis(analysis, overview.timeMillis);
+  renderSummary();
+  renderNodes();
+  renderTables();
 }
 
 function signIn({ user, password }) {
@@ -326,9 +346,11 @@ function signIn({ user, password }) {
 function signOut(message) {
   stopPolling();
   labelGeneration++;
-  authorization = overview = failover = lastMasterTimeMillis = refreshLabel = undefined;
+  authorization = overview = failover = lastMasterTimeMillis = refreshLabel = analysisError = undefined;
+  analysis = EMPTY_ANALYSIS;
+  rankedTables = [];
   Object.keys(rateHistories).forEach((kind) => (rateHistories[kind] = []));
-  document.querySelectorAll("#alerts, #nodes, tbody, #repair, #precommits, .failures, .caption")
+  document.querySelectorAll("#alerts, #nodes, tbody, #repair, #precommits, .failures, .caption, .hour, .hour-caption")
     .forEach((element) => element.replaceChildren());
   document.querySelectorAll(".figures b").forEach((figure) => updateText(figure, "–"));
   document.querySelectorAll("polyline").forEach((line) => line.removeAttribute("points"));
@@ -372,6 +394,7 @@ handleForm("#sign-in", signIn);
 handleForm("#label-search", lookUpLabel);
 find("#sign-out").addEventListener("click", () => signOut(""));
 find("#node-metric").addEventListener("change", renderNodes);
+find("#table-filter").addEventListener("input", renderTables);
 find("#nodes").addEventListener("click", (event) => {
   selectedNodeIndex = [...event.currentTarget.children].indexOf(event.target);
   renderNodes();

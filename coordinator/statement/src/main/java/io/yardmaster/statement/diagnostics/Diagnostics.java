@@ -1,20 +1,46 @@
 package io.yardmaster.statement.diagnostics;
 
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.LoadObserver;
 import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryResult;
+import io.yardmaster.statement.activity.ActivityRecorder;
+import io.yardmaster.statement.activity.TableMetrics;
 import io.yardmaster.statement.proto.Incident;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementTrace;
 import io.yardmaster.statement.session.SystemVariables;
+import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The incidents and traffic counters of one coordinator. Thread-safe. */
-public record Diagnostics(Incidents incidents, TrafficCounters traffic) {
+/** The incidents and measurements of one coordinator. Thread-safe. */
+public record Diagnostics(
+    Incidents incidents,
+    TrafficCounters traffic,
+    ActivityRecorder activity,
+    TableMetrics tableMetrics)
+    implements LoadObserver {
+  @Override
+  public void recordLoad(
+      long tableId, long rowCount, long durationNanos, @Nullable LoadResult result) {
+    if (result != null && result.duplicate()) {
+      return;
+    }
+    if (result != null) {
+      traffic.countLoad(tableId, rowCount, result.state() == TransactionState.PRECOMMITTED);
+    }
+    activity.recordLoad(tableId, rowCount, durationNanos, result == null ? null : result.times());
+    tableMetrics.recordLoad(tableId, rowCount, durationNanos, result == null);
+  }
+
   public void recordFailedLoad(
       Identity identity, YardmasterException failure, Incident.Builder load) {
     traffic.countFailedLoad();
@@ -33,7 +59,7 @@ public record Diagnostics(Incidents incidents, TrafficCounters traffic) {
       boolean isSlow) {
     StatementTrace.StartedQuery query = context.getTrace().getQuery();
     if (query != null) {
-      traffic.countQuery(query.plan());
+      recordQuery(query.plan(), context.getElapsedTime().toNanos(), failure != null);
       if (isSlow || context.getVariables().isEnabled(SystemVariables.ENABLE_PROFILE)) {
         recordProfile(context, query.result(), rowCount, failure);
       }
@@ -42,20 +68,42 @@ public record Diagnostics(Incidents incidents, TrafficCounters traffic) {
       traffic.countFailedQuery();
     }
     LoadRequest load = context.getTrace().getLoad();
-    if (load != null) {
-      recordLoad(context, load, rowCount, failure);
+    if (load != null && failure != null) {
+      recordFailedSqlLoad(context, load, failure);
+    }
+    // Such a statement has been parsed and bound, so each of its words is a keyword or a name.
+    if (query != null || load != null) {
+      recordRun(context, query == null ? null : query.result(), rowCount, failure != null);
     }
   }
 
-  private void recordLoad(
-      StatementContext context,
-      LoadRequest load,
-      long rowCount,
-      @Nullable YardmasterException failure) {
-    if (failure == null) {
-      traffic.countLoad(load.table().id(), rowCount, /* isPrecommit= */ false);
-      return;
-    }
+  private void recordQuery(LogicalPlan plan, long durationNanos, boolean hasFailed) {
+    Set<Long> tableIds = traffic.countQuery(plan);
+    activity.recordQuery(tableIds, durationNanos, hasFailed);
+    tableMetrics.recordQuery(tableIds, durationNanos, hasFailed);
+  }
+
+  private void recordRun(
+      StatementContext context, @Nullable QueryResult result, long rowCount, boolean hasFailed) {
+    // Whether a run has scanned can depend on the rows that a view hides.
+    String scanReason =
+        result == null || hasFailed || context.getTrace().readsHiddenRelation()
+            ? ""
+            : result.getScanReason();
+    activity.recordStatement(
+        new ActivityRecorder.StatementRun(
+            context.getIdentity(),
+            context.findCurrentDatabase().orElse(""),
+            context.getText(),
+            context.getElapsedTime(),
+            result == null ? Duration.ZERO : result.getQueueTime(),
+            rowCount,
+            hasFailed,
+            scanReason));
+  }
+
+  private void recordFailedSqlLoad(
+      StatementContext context, LoadRequest load, YardmasterException failure) {
     Database database =
         context.getImageWithoutBarrier().catalog().databases().get(load.table().databaseId());
     recordFailedLoad(

@@ -3,6 +3,7 @@ package io.yardmaster.statement.diagnostics;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.planner.plan.LogicalPlan;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,8 +12,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Counts this coordinator's requests for the console. Tables are too many to label metrics.
- * Thread-safe.
+ * Counts this coordinator's requests since its start. The console derives the rates of the last
+ * seconds from two readings. Thread-safe.
  */
 public final class TrafficCounters {
   private static final int MAX_TABLE_COUNT = 10_000;
@@ -35,7 +36,7 @@ public final class TrafficCounters {
           .executor(Runnable::run)
           .build(_ -> new TableCounters(new LongAdder(), new LongAdder(), new LongAdder()));
 
-  public void countLoad(long tableId, long rowCount, boolean isPrecommit) {
+  void countLoad(long tableId, long rowCount, boolean isPrecommit) {
     TableCounters counters = tables.get(tableId);
     counters.loads().increment();
     counters.rows().add(rowCount);
@@ -48,9 +49,12 @@ public final class TrafficCounters {
     failedLoads.increment();
   }
 
-  /** Counts one query for each table that {@code plan} scans. */
-  public void countQuery(LogicalPlan plan) {
-    countScans(plan, new HashSet<>());
+  /** Counts one query for each table that {@code plan} scans, and returns their ids. */
+  @CanIgnoreReturnValue
+  Set<Long> countQuery(LogicalPlan plan) {
+    Set<Long> tableIds = new HashSet<>();
+    countScans(plan, tableIds);
+    return tableIds;
   }
 
   private void countScans(LogicalPlan plan, Set<Long> countedTableIds) {

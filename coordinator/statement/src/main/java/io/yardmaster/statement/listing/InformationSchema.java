@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of {@code information_schema}, with MySQL 5.7's columns. */
+/** The tables of {@code information_schema}, with MySQL 5.7's columns if it has them. */
 final class InformationSchema {
   /** The objects that these tables describe do not exist here, but tools select and join them. */
   private static final ImmutableMap<String, String> EMPTY_TABLE_COLUMNS =
@@ -101,6 +101,14 @@ final class InformationSchema {
                   ServerListings.listCollations(
                       "COLLATION_NAME CHARACTER_SET_NAME ID IS_DEFAULT IS_COMPILED SORTLEN"))
           .put("engines", _ -> ServerListings.listEngines())
+          .put("slow_backends", catalog -> new ActivityTables(catalog).listSlowBackends())
+          .put("backend_latency", catalog -> new ActivityTables(catalog).listBackendLatencies())
+          .put("table_activity", catalog -> new ActivityTables(catalog).listRecentTables())
+          .put("table_activity_history", catalog -> new ActivityTables(catalog).listTableHistory())
+          .put("statement_activity", catalog -> new ActivityTables(catalog).listRecentStatements())
+          .put(
+              "statement_activity_history",
+              catalog -> new ActivityTables(catalog).listStatementHistory())
           .putAll(
               Maps.transformValues(
                   EMPTY_TABLE_COLUMNS, columnNames -> _ -> createEmptyTable(columnNames)))

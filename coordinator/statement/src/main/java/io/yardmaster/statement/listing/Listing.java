@@ -67,6 +67,15 @@ public final class Listing<T> {
         item -> cell.getValue(item) instanceof Number number ? number.longValue() : null);
   }
 
+  /** Adds a DOUBLE column, whose values are rounded to three decimal places. */
+  @CanIgnoreReturnValue
+  Listing<T> addDouble(String name, Cell<T> cell) {
+    return addColumn(
+        name,
+        Types.DOUBLE,
+        item -> cell.getValue(item) instanceof Double value ? Math.rint(value * 1e3) / 1e3 : null);
+  }
+
   /** Adds a DATETIME column in {@code zone}, whose values are epoch milliseconds, or 0 for NULL. */
   @CanIgnoreReturnValue
   Listing<T> addTime(String name, ZoneId zone, Cell<T> cell) {

@@ -4,7 +4,6 @@ import static io.yardmaster.sql.Syntax.decodeKeyword;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
@@ -18,16 +17,19 @@ import io.yardmaster.sql.grammar.SqlParser.ShowGrantsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowProcessListContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowRolesContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowVariablesContext;
+import io.yardmaster.statement.proto.ListSessionsReply;
+import io.yardmaster.statement.proto.ListSessionsRequest;
+import io.yardmaster.statement.proto.SessionStatus;
 import io.yardmaster.statement.security.AccountDirectory;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.Collation;
-import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.PeerReplies;
 import io.yardmaster.statement.support.TableName;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -35,7 +37,6 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,8 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The SHOW statements about sessions, accounts and the server's fixed properties. */
 public final class ServerListings {
-  private static final int SHORT_STATEMENT_LENGTH = 100;
-
   private final StatementContext context;
   private final SessionRegistry sessions;
 
@@ -63,8 +62,7 @@ public final class ServerListings {
                       ? context.getGlobalVariables()
                       : context.getVariables())
                   .listSystemValues());
-      case ShowProcessListContext _ ->
-          listProcesses(full ? Integer.MAX_VALUE : SHORT_STATEMENT_LENGTH);
+      case ShowProcessListContext _ -> listProcesses(full);
       case ShowGrantsContext show -> listGrants(show);
       case ShowRolesContext _ -> listRoles();
       default -> listConstants((ShowConstantsContext) syntax);
@@ -147,28 +145,24 @@ public final class ServerListings {
         .build(values.keySet()::stream);
   }
 
-  private VirtualTable listProcesses(int maxTextLength) {
-    boolean seesAll =
-        context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV);
-    record Row(Session session, Optional<String> text) {}
-    return new Listing<Row>()
-        .addInteger("Id", row -> row.session().getConnectionId())
-        .addText("User", row -> row.session().getIdentity().user())
-        .addText("Host", row -> row.session().getIdentity().host())
-        .addText("Db", row -> row.session().getDatabase())
-        .addText("Command", row -> row.text().isPresent() ? "Query" : "Sleep")
-        .addInteger("Time", row -> row.session().getTimeInState().toSeconds())
-        .addText("State", row -> row.text().isPresent() ? "executing" : "")
-        .addText(
-            "Info",
-            row -> row.text().map(text -> Ascii.truncate(text, maxTextLength, "...")).orElse(null))
-        .build(
-            () ->
-                sessions.listSessions().stream()
-                    .filter(
-                        session ->
-                            seesAll || session.getIdentity().hasSameAccount(context.getIdentity()))
-                    .map(session -> new Row(session, session.findRunningText())));
+  private VirtualTable listProcesses(boolean full) {
+    ListSessionsRequest.Builder request = ListSessionsRequest.newBuilder().setFull(full);
+    if (!context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV)) {
+      request.setUser(context.getIdentity().user()).setAccountId(context.getIdentity().accountId());
+    }
+    List<ListSessionsReply> replies =
+        PeerReplies.awaitReplies(context, () -> sessions.fetchSessions(request.build()));
+    return new Listing<SessionStatus>()
+        .addInteger("Id", SessionStatus::getConnectionId)
+        .addText("User", SessionStatus::getUser)
+        .addText("Host", SessionStatus::getHost)
+        .addText("Db", row -> row.hasDatabase() ? row.getDatabase() : null)
+        .addText("Command", row -> row.hasStatement() ? "Query" : "Sleep")
+        .addInteger("Time", SessionStatus::getSecondsInState)
+        .addText("State", row -> row.hasStatement() ? "executing" : "")
+        .addText("Info", row -> row.hasStatement() ? row.getStatement() : null)
+        .addText("Coordinator", SessionStatus::getCoordinator)
+        .build(() -> replies.stream().flatMap(reply -> reply.getSessionsList().stream()));
   }
 
   private VirtualTable listGrants(ShowGrantsContext show) {

@@ -260,6 +260,10 @@ public final class VisibleCatalog {
             : null;
   }
 
+  StatementContext getContext() {
+    return context;
+  }
+
   ZoneId getTimeZone() {
     return context.getVariables().getTimeZone();
   }

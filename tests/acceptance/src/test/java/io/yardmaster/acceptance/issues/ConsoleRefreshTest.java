@@ -146,6 +146,42 @@ class ConsoleRefreshTest {
     assertTextAppears("#queries .p99", "over 65.5 s");
   }
 
+  @Test
+  void fitsLargeClusterAndKeepsTextAsText() {
+    browser.executeScript(
+        """
+        const fetchReply = window.fetch;
+        const markup = "<img src=x>" + "w".repeat(200);
+        const createRows = (length, createRow) => Array.from({ length }, (_, index) => createRow(index));
+        window.fetch = async (path, options) => {
+          const envelope = await (await fetchReply(path, options)).json();
+          const data = envelope.data;
+          if (path.includes("overview")) {
+            data.nodes = createRows(1000, (id) => ({ ...data.nodes[0], id, alive: true }));
+            data.tables = createRows(3000, (id) => ({ ...data.tables[0], id, name: `${markup}_${id}_` }));
+          } else {
+            const latencies = { loadP99Millis: 123456, longestPhase: "transaction_backlog", queryP99Millis: 123456 };
+            data.tables = createRows(50, (id) => ({ id, latencies, freshnessSeconds: 1e7, skew: 1024 }));
+            data.slowNodes = createRows(30, (nodeId) => ({ nodeId, address: "node", phase: "write", ongoing: true,
+              startMillis: 0, endMillis: 0, meanMillis: 90, medianNodeMillis: 3, tables: Array(100).fill(markup) }));
+            data.statements = [{ text: markup, user: markup, runCount: 1e9, totalMillis: 1e9, uncachedRunCount: 1e9, uncachedReason: markup }];
+          }
+          return Response.json(envelope);
+        };""");
+
+    waitForText("#summary", "1000 of 1000 nodes alive, 30 slow");
+    assertThat(readText("#alerts")).contains("write takes 90 ms instead of 3 ms. It affects <img");
+    assertThat(browser.findElements(By.cssSelector("#nodes .slow"))).hasSize(30);
+    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('html, .panel')].filter((panel) => panel.scrollWidth > panel.clientWidth).length"))
+        .isEqualTo(0L);
+
+    browser.findElement(By.id("table-filter")).sendKeys("_2999_");
+    waitForText("#table-count", "1 of 1 tables");
+  }
+
   private void waitForText(String selector, String text) {
     Polling.requireWithin(TIMEOUT, text, () -> readText(selector).contains(text));
   }
