@@ -147,3 +147,10 @@ Read by a model that wrote neither change.
 ## The differential test of rewrites
 
 It requires two rewrites in a fixed number of steps, and failed once because the first was still running at the last step. It now waits for that one at half of the steps. It also commits its open pre-commit before it widens a column, which is [refused](bugs/rewrite-2.md) if that pre-commit is older than a rewrite. And it repeats a `TRUNCATE` once if a switch makes it fail with a conflict. Each of those two had failed one of 30 cases. Its assertions are unchanged. Nobody else has reviewed this.
+
+## The coverage of the cache's differential test
+
+`CacheDifferentialTest` required that advanced entries answer 53% of its samples, [set when 61% did](query-path-test.md). New rules in the panel grammar then gave its seed 32 other panels, and three runs had 507 to 518 of 960 samples, against the 509 required.
+In one run, 111 of the other samples had no incremental stage, and 212 were scanned without an entry. The first four rounds differed by one sample between runs, so the machine's speed explains little.
+
+The test still requires the same number of such samples, but may run one more round to get them. So the lowest share that passes is 89% of the usual one; it was 87% when the limit was set. The comparison of answers is unchanged.
