@@ -125,3 +125,32 @@ No request failed. These stalls meet G28 at a third of its nodes, but at a sixte
 ## Fourth run: the target's size
 
 **Question.** On 1,008 nodes in three zones with 1,000,000 tablets and 12 coordinators, which share of G26 holds, and which limit appears only at that size?
+
+12 coordinators and 6 to 12 drivers of 8 cores, and 126 storage machines with 4 cores and 8 nodes each. Commit 205645f4, at half of the target: 10,000 large loads a minute with 500 MB/s, and 500 BI, 5,000 selective and 120 simple queries a second.
+Each row is **one run.** No checked answer was wrong. The BI and selective answers were checked only in run 2, because the check of the others had not ended when the machines were returned.
+
+| Run | Difference | Loads, by driver | BI and selective queries |
+|---|---|---|---|
+| 1 | 1,000,000 tablets in 3,000 tables, a cold start and a peak. Clients on all coordinators. | Large ones 1,700 to 3,800 / 8,600 to 24,000 | 15,400 / 30,200 |
+| 2 | No client on the master. Two drivers missed the start, which left 300 MB/s. | 700 to 1,500 / 6,700 to 18,900, and 536 refusals for the hottest table | 83 / 874 |
+| 3 | No client on the master, no peak, 100,000 tablets, 150 s | 560 to 940 / 3,300 to 3,800 | 93 / 687; substring searches 15,900 / 35,300 |
+
+| Mean ms of large loads, on one driver | prepare | parse | forward | queue | write | commit | publish |
+|---|---|---|---|---|---|---|---|
+| Run 1 | 319 | 242 | 256 | 407 | 586 | 313 | 384 |
+| Run 3 | 100 | 61 | 75 | 46 | 123 | 82 | 89 |
+
+| Share of the time in run 1 | User | Kernel and tunnels | Other tenants | Idle |
+|---|---|---|---|---|
+| Eleven coordinators | 26-53% | 15-27% | 1-26% | 27-47% |
+| The twelfth | 64% | 24% | 5% | 7% |
+| Storage machines, median | 20% | 11% | 3% | 63% |
+
+The machines mostly waited, and three limits appeared that six coordinators had not shown:
+
+1. **The master's network link.** It sent 7,000 publish calls a second, and over 100 MB/s as the owner of busy tables, even without a client. A TCP handshake with it took 25 to 135 ms in the peak, and mostly 4 to 30 ms between the others.
+   Every barrier, commit and publish pays that. So the master of six or more coordinators now owns no table, and [barriers overlap](read-barrier.md).
+2. **The hottest table's owners** each sent 210 to 260 MB/s, and no machine ever sent more. They are now [added sooner](large-groups.md#who-groups).
+3. **One saturated coordinator** kept its share in run 1, and the driver's connections to it backed up.
+
+**Wrong guess:** that the hottest table waited for merges, because its replies said `replica_backlog`. Its highest rowset count of 178 allows a version every 270 ms. That phase also gets the time behind earlier groups, whenever the interval is not 0.
