@@ -119,19 +119,18 @@ public record Arrangement(KeyedColumns layout, long version, List<HashRun> runs)
     return new Arrangement(newLayout, newVersion, List.copyOf(newRuns));
   }
 
-  /**
-   * Adds the {@link WeightedRows} of {@code keys} in each run, with the {@code selected} columns,
-   * to {@code output}.
-   */
-  void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    runs.forEach(run -> run.readKeys(keys, selected, limit, output));
+  /** Adds the rows of {@code keys} in each run to {@code output}. */
+  void readKeys(KeySet keys, RowCollector output) {
+    for (HashRun run : runs) {
+      run.readKeys(keys, output);
+    }
   }
 
   /** Returns the weighted rows in which {@code column} exceeds {@code maxValue}. */
   Batch readRowsAbove(Column column, long maxValue, KeyedColumns selected, ReadLimit limit) {
-    List<Batch> batches = new ArrayList<>();
-    runs.forEach(run -> run.readRowsAbove(column, maxValue, selected, limit, batches));
-    return WeightedRows.sumBatches(batches, selected.getTypes());
+    RowCollector rows = new RowCollector(selected, limit);
+    runs.forEach(run -> run.readRowsAbove(column, maxValue, rows));
+    return rows.sumRows();
   }
 
   private List<HashRun> findDueRuns(long maxBytes) {

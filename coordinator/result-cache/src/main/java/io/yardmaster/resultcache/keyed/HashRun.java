@@ -1,5 +1,9 @@
 package io.yardmaster.resultcache.keyed;
 
+import java.util.Arrays;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.VectorBuilder;
+import io.yardmaster.resultcache.run.PackedRowList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
@@ -32,7 +36,7 @@ public final class HashRun {
   private static final int MAX_MERGED_SEGMENT_ROW_COUNT = 1 << 21;
 
   private final KeyedColumns layout;
-  private final List<HashSegment> segments;
+  private final HashSegment[] segments;
   private final int prefixShift;
   private final long rowCount;
   private final long stringBytes;
@@ -40,7 +44,7 @@ public final class HashRun {
 
   private HashRun(KeyedColumns layout, List<HashSegment> segments) {
     this.layout = layout;
-    this.segments = segments;
+    this.segments = segments.toArray(HashSegment[]::new);
     prefixShift = KeySet.HASH_BITS - Integer.numberOfTrailingZeros(segments.size());
     rowCount = segments.stream().mapToLong(HashSegment::getRowCount).sum();
     stringBytes = segments.stream().mapToLong(HashSegment::getStringBytes).sum();
@@ -80,16 +84,10 @@ public final class HashRun {
     }
 
     public void runStep(int step) {
-      List<Batch> batches = new ArrayList<>();
       try (ReadLimit limit = new ReadLimit(MAX_MERGED_SEGMENT_ROW_COUNT, memory)) {
-        runs.forEach(
-            run -> run.readKeys(KeySet.ofPrefix(step, prefixBits), layout, limit, batches));
-        Batch rows =
-            WeightedRows.concatenateBatches(
-                batches, WeightedRows.appendWeightType(layout.getTypes()));
-        segments.set(
-            step,
-            new HashSegment(WeightedRows.cancelRemovals(rows), layout.keyIndex(), prefixBits));
+        RowCollector rows = new RowCollector(layout, limit);
+        runs.forEach(run -> run.readKeys(KeySet.ofPrefix(step, prefixBits), rows));
+        segments.set(step, new HashSegment(rows.sumChanges(), layout.keyIndex(), prefixBits));
       }
     }
 
@@ -107,15 +105,15 @@ public final class HashRun {
     for (int segmentCount = chunks.next().getInt(); segments.size() < segmentCount; ) {
       segments.add(new HashSegment(chunks.next(), types, layout.keyIndex()));
     }
-    return new HashRun(layout, List.copyOf(segments));
+    return new HashRun(layout, segments);
   }
 
   /** Returns the segment count, and then the segments, each of which is encoded on access. */
   Iterable<byte[]> encodeChunks() {
     return Iterables.concat(
-        List.of(Ints.toByteArray(segments.size())),
+        List.of(Ints.toByteArray(segments.length)),
         Lists.transform(
-            segments,
+            Arrays.asList(segments),
             segment -> {
               ByteArrayDataOutput output =
                   ByteStreams.newDataOutput(Math.toIntExact(segment.getRetainedBytes()));
@@ -146,62 +144,94 @@ public final class HashRun {
   /** Runs with the same net rows in the {@code selected} columns have the same sum of checksums. */
   public long computeChecksum(KeyedColumns selected) {
     int[] indexes = findIndexes(selected);
-    return segments.stream()
+    return Arrays.stream(segments)
         .mapToLong(segment -> WeightedRows.computeChecksum(segment.readAllRows(indexes)))
         .sum();
   }
 
   long estimateKeyCount() {
-    return segments.stream().mapToLong(HashSegment::getUsedSlotCount).sum();
+    return Arrays.stream(segments).mapToLong(HashSegment::getUsedSlotCount).sum();
   }
 
-  /**
-   * Adds the weighted rows of {@code keys}, with the {@code selected} columns, to {@code output}.
-   */
-  void readKeys(KeySet keys, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    int[] indexes = findIndexes(selected);
+  /** Adds the rows of {@code keys} to {@code output}. */
+  void readKeys(KeySet keys, RowCollector output) {
     LongArrayList hashes = keys.hashes();
-    int end = 0;
+    if (hashes != null) {
+      PackedRowList rows = findRows(hashes, output.getLimit());
+      if (rows.size() > 0) {
+        output.addStoredRows(rows, findIndexes(output.getLayout()));
+      }
+      return;
+    }
     for (long prefix = keys.low() >>> prefixShift;
         prefix <= keys.high() >>> prefixShift;
         prefix++) {
-      HashSegment segment = segments.get((int) prefix);
+      HashSegment segment = segments[(int) prefix];
+      long low = Math.max(keys.low(), prefix << prefixShift);
       long high = Math.min(keys.high(), ((prefix + 1) << prefixShift) - 1);
-      if (hashes == null) {
-        long low = Math.max(keys.low(), prefix << prefixShift);
-        addRows(segment, segment.findRange(low, high, limit), indexes, limit, output);
-        continue;
-      }
-      int start = end;
-      while (end < hashes.size() && hashes.getLong(end) <= high) {
-        end++;
-      }
-      if (end > start) {
-        addRows(
-            segment,
-            segment.findKeys(hashes.elements(), start, end, limit),
-            indexes,
-            limit,
-            output);
-      }
+      addRows(segment, segment.findRange(low, high, output.getLimit()), output);
     }
   }
 
   /** Like {@link #readKeys}, for the rows in which {@code column} exceeds {@code maxValue}. */
-  void readRowsAbove(
-      Column column, long maxValue, KeyedColumns selected, ReadLimit limit, List<Batch> output) {
-    int[] indexes = findIndexes(selected);
+  void readRowsAbove(Column column, long maxValue, RowCollector output) {
     int columnIndex = findIndex(column);
     for (HashSegment segment : segments) {
-      addRows(segment, segment.findRowsAbove(columnIndex, maxValue, limit), indexes, limit, output);
+      addRows(segment, segment.findRowsAbove(columnIndex, maxValue, output.getLimit()), output);
     }
   }
 
-  private static void addRows(
-      HashSegment segment, IntArrayList rows, int[] indexes, ReadLimit limit, List<Batch> output) {
+  /**
+   * A segment mostly has one of the keys or none. So each loop covers all segments, and has
+   * independent reads, whose cache misses the processor overlaps.
+   */
+  private PackedRowList findRows(LongArrayList hashes, ReadLimit limit) {
+    long[] possibleHashes = new long[hashes.size()];
+    int keyCount = 0;
+    for (int index = 0; index < possibleHashes.length; index++) {
+      long hash = hashes.getLong(index);
+      possibleHashes[keyCount] = hash;
+      keyCount += getSegment(hash).mayContain(hash) ? 1 : 0;
+    }
+    if (keyCount == 0) {
+      return new PackedRowList(0);
+    }
+    int[] starts = new int[keyCount];
+    int[] ends = new int[keyCount];
+    long candidateCount = 0;
+    for (int key = 0; key < keyCount; key++) {
+      HashSegment segment = getSegment(possibleHashes[key]);
+      starts[key] = segment.getSlotStart(possibleHashes[key]);
+      ends[key] = segment.getSlotEnd(possibleHashes[key]);
+      candidateCount += ends[key] - starts[key];
+    }
+    limit.addRows(Ints.saturatedCast(candidateCount));
+
+    PackedRowList rows = new PackedRowList((int) candidateCount);
+    long[] expectedHashes = new long[(int) candidateCount];
+    for (int key = 0; key < keyCount; key++) {
+      long hash = possibleHashes[key];
+      int firstIndex = rows.size();
+      rows.addRange(getSegment(hash).getPackedRows(), starts[key], ends[key]);
+      Arrays.fill(expectedHashes, firstIndex, rows.size(), hash);
+    }
+    DataType keyType = layout.getKey().getType();
+    if (Types.isString(keyType)) {
+      limit.reserveStrings(rows.sumStringLengths(layout.keyIndex()));
+    }
+    VectorBuilder keys = new VectorBuilder(keyType, rows.size());
+    rows.appendColumn(layout.keyIndex(), keys);
+    rows.retainMatches(KeySet.computeHashes(keys.build()), expectedHashes);
+    return rows;
+  }
+
+  private HashSegment getSegment(long hash) {
+    return segments[(int) (hash >>> prefixShift)];
+  }
+
+  private void addRows(HashSegment segment, IntArrayList rows, RowCollector output) {
     if (!rows.isEmpty()) {
-      output.add(segment.readRows(rows, indexes));
-      limit.reserveStrings(output.getLast());
+      output.addBatch(segment.readRows(rows, findIndexes(output.getLayout())));
     }
   }
 

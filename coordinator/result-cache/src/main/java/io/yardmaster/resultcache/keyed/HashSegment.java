@@ -1,7 +1,6 @@
 package io.yardmaster.resultcache.keyed;
 
 import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.primitives.Ints;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
@@ -135,45 +134,22 @@ final class HashSegment {
     return IntArrayList.wrap(rows, count);
   }
 
-  /** Returns the indexes of the rows with the {@code hashes} in [{@code start}, {@code end}). */
-  IntArrayList findKeys(long[] hashes, int start, int end, ReadLimit limit) {
-    // Each loop has independent reads, whose cache misses the processor overlaps.
-    long[] possibleHashes = new long[end - start];
-    int keyCount = 0;
-    for (int index = start; index < end; index++) {
-      long hash = hashes[index];
-      possibleHashes[keyCount] = hash;
-      keyCount += (getFilterBits(hash) & ~slotFilters[getSlot(hash)]) == 0 ? 1 : 0;
-    }
-    if (keyCount == 0) {
-      return new IntArrayList();
-    }
-    int[] firstRows = new int[keyCount];
-    int[] endRows = new int[keyCount];
-    long candidateCount = 0;
-    for (int key = 0; key < keyCount; key++) {
-      firstRows[key] = getStart(getSlot(possibleHashes[key]));
-      endRows[key] = getStart(getSlot(possibleHashes[key]) + 1);
-      candidateCount += endRows[key] - firstRows[key];
-    }
-    limit.addRows(Ints.saturatedCast(candidateCount));
+  /** Returns false if no row has {@code hash}, which has this prefix. */
+  boolean mayContain(long hash) {
+    return (getFilterBits(hash) & ~slotFilters[getSlot(hash)]) == 0;
+  }
 
-    int[] rows = new int[(int) candidateCount];
-    long[] expectedHashes = new long[rows.length];
-    for (int key = 0, index = 0; key < keyCount; key++) {
-      for (int row = firstRows[key]; row < endRows[key]; row++, index++) {
-        rows[index] = row;
-        expectedHashes[index] = possibleHashes[key];
-      }
-    }
-    long[] actualHashes = computeHashes(rows);
-    int count = 0;
-    for (int index = 0; index < actualHashes.length; index++) {
-      if (actualHashes[index] == expectedHashes[index]) {
-        rows[count++] = rows[index];
-      }
-    }
-    return IntArrayList.wrap(rows, count);
+  /** Returns the first row of the slot of {@code hash}. */
+  int getSlotStart(long hash) {
+    return getStart(getSlot(hash));
+  }
+
+  int getSlotEnd(long hash) {
+    return getStart(getSlot(hash) + 1);
+  }
+
+  PackedRows getPackedRows() {
+    return packedRows;
   }
 
   /**

@@ -112,15 +112,13 @@ final class KeyedEvaluator implements AutoCloseable {
     if (netRows == null) {
       return null;
     }
-    List<Batch> batches = new ArrayList<>();
-    for (Batch rows : previous.rows()) {
-      limit.addRows(rows.getRowCount());
-      limit.reserveStrings(rows);
-      batches.add(WeightedRows.appendWeights(rows, 1));
+    RowCollector rows = new RowCollector(netRows.getLayout(), limit);
+    for (Batch batch : previous.rows()) {
+      limit.addRows(batch.getRowCount());
+      rows.addBatch(WeightedRows.appendWeights(batch, 1));
     }
-    netRows.readKeys(keys, netRows.getLayout(), limit, batches);
-    return reserveRows(
-        source, WeightedRows.expandRows(WeightedRows.sumBatches(batches, source.types()), 1));
+    netRows.readKeys(keys, rows);
+    return reserveRows(source, WeightedRows.expandRows(rows.sumRows(), 1));
   }
 
   private List<Batch> computeRows(KeyedPlan plan, KeySet keys) {

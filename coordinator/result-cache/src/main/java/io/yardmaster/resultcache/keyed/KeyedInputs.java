@@ -29,10 +29,9 @@ public record KeyedInputs(KeyedView view, List<List<Arrangement>> arrangements) 
 
   /** Returns the rows of {@code keys} in all partitions of a source. */
   Batch readKeys(int sourceIndex, KeySet keys, ReadLimit limit) {
-    KeyedColumns layout = view.sources().get(sourceIndex).layout();
-    List<Batch> batches = new ArrayList<>();
-    arrangements.get(sourceIndex).forEach(rows -> rows.readKeys(keys, layout, limit, batches));
-    return WeightedRows.expandRows(WeightedRows.sumBatches(batches, layout.getTypes()), 1);
+    RowCollector rows = new RowCollector(view.sources().get(sourceIndex).layout(), limit);
+    arrangements.get(sourceIndex).forEach(partition -> partition.readKeys(keys, rows));
+    return WeightedRows.expandRows(rows.sumRows(), 1);
   }
 
   /** Returns whether all sources that {@code plan} reads have the same runs in {@code other}. */

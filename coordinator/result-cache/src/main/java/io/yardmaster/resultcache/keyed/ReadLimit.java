@@ -3,7 +3,6 @@ package io.yardmaster.resultcache.keyed;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.operator.MemoryReservation;
-import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Status;
 
 /**
@@ -35,9 +34,9 @@ final class ReadLimit implements AutoCloseable {
     }
   }
 
-  /** Throws {@link EngineException} with MEMORY_LIMIT if a copy of {@code rows} would not fit. */
-  void reserveStrings(Batch rows) {
-    stringBytes += WeightedRows.sumStringLengths(rows);
+  /** Throws {@link EngineException} with MEMORY_LIMIT if a copy of the strings would not fit. */
+  void reserveStrings(long byteCount) {
+    stringBytes += byteCount;
     memory.resize(BYTES_PER_STRING_BYTE * stringBytes);
   }
 

@@ -1,7 +1,5 @@
 package io.yardmaster.resultcache.keyed;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -73,16 +71,6 @@ final class WeightedRows {
       batches.add(appendWeights(delta.added(), 1));
     }
     return cancelRemovals(concatenateBatches(batches, appendWeightType(types)));
-  }
-
-  /**
-   * Returns the sum of {@code batches}, which have {@code types} and a weight. Each removed row
-   * must also be added.
-   */
-  static Batch sumBatches(List<Batch> batches, List<DataType> types) {
-    Batch rows = cancelRemovals(concatenateBatches(batches, appendWeightType(types)));
-    checkState(!hasRemovals(rows), "A delta removes an unknown row");
-    return rows;
   }
 
   /**

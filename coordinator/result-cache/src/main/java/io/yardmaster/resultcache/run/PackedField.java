@@ -1,5 +1,8 @@
 package io.yardmaster.resultcache.run;
 
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.engine.vector.VectorBuilder;
 import com.google.common.io.ByteArrayDataOutput;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
@@ -147,6 +150,21 @@ final class PackedField {
   /** Requires that the column has no dictionary. */
   boolean isNull(byte[] bytes, int offset) {
     return nullBit != NO_NULL_BIT && (bytes[offset + (nullBit >>> 3)] & (1 << (nullBit & 7))) != 0;
+  }
+
+  void appendValue(byte[] bytes, int offset, VectorBuilder output) {
+    if (dictionary != null) {
+      output.appendFrom(dictionary, (int) readCode(bytes, offset));
+    } else if (isNull(bytes, offset)) {
+      output.appendNull();
+    } else {
+      output.appendLong(readCode(bytes, offset));
+    }
+  }
+
+  /** Requires a column of strings. */
+  int getStringLength(byte[] bytes, int offset) {
+    return requireNonNull(dictionary).getStringLength((int) readCode(bytes, offset));
   }
 
   /** Returns the values at the first {@code count} indexes of {@code rows}. */

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.run;
 
+import io.yardmaster.engine.vector.VectorBuilder;
 import com.google.common.io.ByteArrayDataOutput;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -76,6 +77,14 @@ public final class PackedRows {
   /** Returns the values of {@code column} at the first {@code count} indexes of {@code rows}. */
   public Vector readColumn(int column, int[] rows, int count) {
     return fields[column].readValues(bytes, rowBytes, rows, count);
+  }
+
+  void appendValue(int column, int row, VectorBuilder output) {
+    fields[column].appendValue(bytes, row * rowBytes, output);
+  }
+
+  int getStringLength(int column, int row) {
+    return fields[column].getStringLength(bytes, row * rowBytes);
   }
 
   public long getRetainedBytes() {

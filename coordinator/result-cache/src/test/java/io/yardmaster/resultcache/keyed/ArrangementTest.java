@@ -113,7 +113,12 @@ class ArrangementTest {
     assertThat(HashRun.countRows(List.of(merge.finishRun()))).isEqualTo(2L * rowCount);
     try (ReadLimit limit = new ReadLimit(Long.MAX_VALUE, smallPool)) {
       assertThatThrownBy(
-              () -> rows.readKeys(KeySet.ofPrefix(0, 0), layout, limit, new ArrayList<>()))
+              () -> rows.readKeys(KeySet.ofPrefix(0, 0), new RowCollector(layout, limit)))
+          .hasMessageContaining("Memory limit exceeded");
+    }
+    try (ReadLimit limit = new ReadLimit(Long.MAX_VALUE, smallPool)) {
+      KeySet keys = KeySet.ofKeys(List.of(batch.getColumn(0)));
+      assertThatThrownBy(() -> rows.readKeys(keys, new RowCollector(layout, limit)))
           .hasMessageContaining("Memory limit exceeded");
     }
     assertThat(smallPool.getReservedBytes()).isZero();
@@ -127,12 +132,9 @@ class ArrangementTest {
     KeyedColumns layout = rows.layout();
     Set<Object> keys = new HashSet<>();
     IntStream.range(0, 300).forEach(_ -> keys.add(generateRow(layout).getFirst()));
-    List<Batch> selected = new ArrayList<>();
     Vector keyVector = Vector.of(layout.getKey().getType(), keys.toArray());
-    rows.readKeys(
-        KeySet.ofKeys(List.of(keyVector)), layout, new ReadLimit(Long.MAX_VALUE, memory), selected);
     // NULL has the hash of 0 or of the empty string, which no key has.
-    assertThat(sumRows(selected, layout))
+    assertThat(readKeys(rows, KeySet.ofKeys(List.of(keyVector))))
         .isEqualTo(filterModel(row -> keys.contains(row.getFirst())));
 
     LocalDateTime bound = START.plusSeconds(995);
@@ -154,20 +156,17 @@ class ArrangementTest {
 
   private Multiset<List<Object>> readAllRows(Arrangement rows) {
     int prefixBits = random.nextInt(8);
-    List<Batch> batches = new ArrayList<>();
+    Multiset<List<Object>> allRows = HashMultiset.create();
     for (long prefix = 0; prefix < 1L << prefixBits; prefix++) {
-      rows.readKeys(
-          KeySet.ofPrefix(prefix, prefixBits),
-          rows.layout(),
-          new ReadLimit(Long.MAX_VALUE, memory),
-          batches);
+      allRows.addAll(readKeys(rows, KeySet.ofPrefix(prefix, prefixBits)));
     }
-    return sumRows(batches, rows.layout());
+    return allRows;
   }
 
-  private static Multiset<List<Object>> sumRows(List<Batch> weightedRows, KeyedColumns layout) {
-    Batch sum = WeightedRows.sumBatches(weightedRows, layout.getTypes());
-    return convertRows(List.of(WeightedRows.expandRows(sum, 1)));
+  private Multiset<List<Object>> readKeys(Arrangement rows, KeySet keys) {
+    RowCollector collector = new RowCollector(rows.layout(), new ReadLimit(Long.MAX_VALUE, memory));
+    rows.readKeys(keys, collector);
+    return convertRows(List.of(WeightedRows.expandRows(collector.sumRows(), 1)));
   }
 
   private static Multiset<List<Object>> convertRows(List<Batch> batches) {
