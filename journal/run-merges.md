@@ -37,4 +37,6 @@ The mean time of an advance in µs, before and after. Only a change as large as 
 In [the BI scenario](panel-rewrites.md#under-40000-changed-rows-a-second), compactions fell from 4,138 samples to 1,947, or from 24% to 12%. Advances rose from 968 to 1,208 samples.
 These are single runs on a shared machine, and the second had other changes too, among them twice as many queries. It verified 7,383 answers without a violation.
 
+[A later change](dashboard-cpu.md) merges the rows in one pass after all, and sorts only the runs whose order differs.
+
 `MergeRunsTest` compares 3,000 random merges with the old method, including NULL, NaN, both zeros and truncations.

@@ -1,22 +1,22 @@
 package io.yardmaster.resultcache.keyed;
 
-import java.util.Arrays;
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.engine.vector.VectorBuilder;
-import io.yardmaster.resultcache.run.PackedRowList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.resultcache.run.PackedRowList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;

@@ -2,13 +2,13 @@ package io.yardmaster.resultcache.run;
 
 import static java.util.Objects.requireNonNull;
 
-import io.yardmaster.engine.vector.VectorBuilder;
 import com.google.common.io.ByteArrayDataOutput;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.protocol.DataType;
 import java.nio.ByteBuffer;
 import java.util.List;

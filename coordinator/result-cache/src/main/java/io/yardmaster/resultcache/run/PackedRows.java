@@ -1,9 +1,9 @@
 package io.yardmaster.resultcache.run;
 
-import io.yardmaster.engine.vector.VectorBuilder;
 import com.google.common.io.ByteArrayDataOutput;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.protocol.DataType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
