@@ -31,18 +31,13 @@ public final class ScanConcurrencyLimiter {
   /** Publishes that are still slow after a net decrease by this factor are not slowed by scans. */
   private static final double FUTILE_DECREASE_FACTOR = 0.01;
 
-  private static final double TARGET_HALF_LIFE_SECONDS = 300;
-  private static final int MAX_TARGET_PER_MEAN_LATENCY = 5;
-  private static final int AVERAGED_PUBLISH_COUNT = 128;
-
   private final AdmissionQueue queue;
   private final NodeQueues smallQueues;
   private final long maxLimitPerNode;
   private final EventLoop clock;
-  private final long minTargetNanos;
-  private volatile double targetNanos;
-  private double meanLatencyNanos;
+  private final PublishLatencyTarget target;
   private double limit = INITIAL_LIMIT;
+  private double limitBeforeDecrease = INITIAL_LIMIT;
   private double limitPerNode;
 
   /** The product of recent changes, at most 1. It ignores local demand, so coordinators agree. */
@@ -59,14 +54,12 @@ public final class ScanConcurrencyLimiter {
     maxLimitPerNode = smallQueues.getLimitPerNode();
     limitPerNode = (double) maxLimitPerNode;
     this.clock = clock;
-    minTargetNanos = minTarget.toNanos();
-    targetNanos = (double) minTargetNanos;
-    meanLatencyNanos = targetNanos;
+    target = new PublishLatencyTarget(minTarget);
     lastPublishNanos = clock.nanoTime();
     lastDecreaseNanos = lastPublishNanos;
     queue
         .getBudget()
-        .registerGauge("yardmaster.admission.target.latency.seconds", () -> targetNanos / 1e9);
+        .registerGauge("yardmaster.admission.target.latency.seconds", () -> target.getNanos() / 1e9);
   }
 
   /** Reports that a transaction has just become visible, {@code latency} after its commit. */
@@ -78,6 +71,7 @@ public final class ScanConcurrencyLimiter {
     long nowNanos = clock.nanoTime();
     double elapsedSeconds = (nowNanos - lastPublishNanos) / 1e9;
     lastPublishNanos = nowNanos;
+    double targetNanos = target.getNanos();
     if (latencyNanos <= targetNanos) {
       double factor = Math.pow(2, elapsedSeconds / DOUBLING_SECONDS);
       scaleLimit(Math.clamp(factor, MIN_INCREASE_FACTOR, 2));
@@ -85,7 +79,16 @@ public final class ScanConcurrencyLimiter {
       lastDecreaseNanos = nowNanos;
       scaleLimit(Math.clamp(targetNanos / latencyNanos, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR));
     }
-    updateTarget(latencyNanos, elapsedSeconds);
+    if (netDecreaseFactor < FUTILE_DECREASE_FACTOR) {
+      netDecreaseFactor = 1;
+      if (target.recordFutileDecrease()) {
+        limit = Math.max(limit, limitBeforeDecrease);
+      }
+    }
+    if (netDecreaseFactor >= 1) {
+      limitBeforeDecrease = limit;
+    }
+    target.recordPublish(latencyNanos, elapsedSeconds);
     queue.setLimit(Math.round(limit));
     smallQueues.setLimitPerNode(Math.round(limitPerNode));
     if (isIdle) {
@@ -101,22 +104,6 @@ public final class ScanConcurrencyLimiter {
     if (factor < 1 || queue.getWaitingCount() > 0) {
       limit = Math.max(MIN_LIMIT, limit * factor);
     }
-  }
-
-  /**
-   * Keeps slow disks, or nodes that loads alone saturate, from holding the limit at its minimum.
-   */
-  private void updateTarget(long latencyNanos, double elapsedSeconds) {
-    meanLatencyNanos += (latencyNanos - meanLatencyNanos) / AVERAGED_PUBLISH_COUNT;
-    double newTargetNanos = targetNanos * Math.pow(0.5, elapsedSeconds / TARGET_HALF_LIFE_SECONDS);
-    if (netDecreaseFactor < FUTILE_DECREASE_FACTOR) {
-      netDecreaseFactor = 1;
-      newTargetNanos *= 2;
-    }
-    targetNanos =
-        Math.max(
-            (double) minTargetNanos,
-            Math.min(newTargetNanos, MAX_TARGET_PER_MEAN_LATENCY * meanLatencyNanos));
   }
 
   private void checkIdleTimeout() {

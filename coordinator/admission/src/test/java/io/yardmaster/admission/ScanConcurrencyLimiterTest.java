@@ -51,6 +51,26 @@ class ScanConcurrencyLimiterTest {
   }
 
   @Test
+  void lowersTheTargetSoonAfterAShortSlowPeriod() {
+    LongToDoubleFunction fastNodes = limit -> 4 + 4 * Math.max(0, limit - 10);
+    queueFragments();
+    var _ = runLoads(30, 40, limit -> 60 + fastNodes.applyAsDouble(limit));
+    var _ = runLoads(15, 40, fastNodes);
+
+    assertThat(runLoads(30, 40, fastNodes).p99Millis()).isLessThan(75);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 40", "40, 4", "200, 40", "200, 1"})
+  void findsTheIdleCoresOfASlowClusterWithinMinutes(int meanMillis, int publishesPerSecond) {
+    LongToDoubleFunction nodes = limit -> meanMillis + Math.max(0, limit - 1_000);
+    queueFragments();
+    var _ = runLoads(600, publishesPerSecond, nodes);
+
+    assertThat(runLoads(600, publishesPerSecond, nodes).medianLimit()).isGreaterThan(500);
+  }
+
+  @Test
   void keepsALimitThatNothingWaitsFor() {
     assertThat(runLoads(60, 40, _ -> 1).medianLimit()).isEqualTo(8);
   }
