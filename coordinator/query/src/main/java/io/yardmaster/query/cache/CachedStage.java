@@ -105,6 +105,7 @@ public final class CachedStage {
     List<Operator> parts = new ArrayList<>();
     try (reader) {
       if (views != null) {
+        reader.allowPartitionScans();
         readMaintainedViews(views, parts);
       }
       readRemainingPartitions(parts);

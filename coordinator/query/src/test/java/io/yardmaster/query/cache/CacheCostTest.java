@@ -218,6 +218,20 @@ class CacheCostTest {
   }
 
   @Test
+  void scansBesideAFirstBuildThatTakesSeconds() {
+    runPanelOfNextHub();
+    Permit buildPermits = occupyBuildQueue();
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    startPanels(1).forEach(fixture::awaitRows);
+    startPanels(1).forEach(fixture::awaitRows);
+
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .isEqualTo(Duration.ofSeconds(4));
+    buildPermits.close();
+  }
+
+  @Test
   void keepsAnEntryIfTheQueryThatAdvancesItTimesOut() {
     buildPanel();
     warehouse.loadRandomRows(events, 5, random);

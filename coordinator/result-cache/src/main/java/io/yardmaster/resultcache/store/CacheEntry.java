@@ -166,7 +166,7 @@ final class CacheEntry {
 
   /**
    * Returns a future that completes once the running build has ended, if that is the entry's first.
-   * All queries share such a build however long it takes, as they must after a restart.
+   * Queries wait longer for such a build than for others, since a restart needs them to share it.
    */
   synchronized CompletableFuture<?> awaitFirstBuild() {
     return isBuilding() && !wasBuilt

@@ -36,6 +36,9 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
+  /** Most first builds end within this time, and one of a hundred scans' cost must not stop a panel. */
+  private static final Duration MAX_FIRST_BUILD_WAIT = Duration.ofSeconds(3);
+
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
@@ -64,6 +67,7 @@ public final class CacheReader implements AutoCloseable {
   private OptionalLong shape = OptionalLong.empty();
 
   private boolean maySpeculate;
+  private boolean canScanPartitions;
 
   /** The views that this query would have built, if one with them had scanned before. */
   private final Set<HashCode> speculativeFingerprints = new HashSet<>();
@@ -130,6 +134,11 @@ public final class CacheReader implements AutoCloseable {
    */
   public void limitSpeculativeBuilds(long planShape) {
     shape = OptionalLong.of(planShape);
+  }
+
+  /** Declares that a missing state costs only its partition's scan, and not another plan. */
+  public void allowPartitionScans() {
+    canScanPartitions = true;
   }
 
   /** Declares that the query scans for its misses, so that their next ones are true recurrences. */
@@ -340,16 +349,17 @@ public final class CacheReader implements AutoCloseable {
 
   /**
    * Returns a copy of {@code state} that is empty once the entry lags too much and the query may
-   * bypass it. The advance continues. The time of a first build is no lag.
+   * bypass it. The advance continues. The time of a first build is lag only beyond {@link #MAX_FIRST_BUILD_WAIT}.
    */
   private CompletableFuture<Optional<EntryState>> limitLag(
       CompletableFuture<Optional<EntryState>> state, CacheEntry entry, PartitionTablets tablets) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
     long maxLagNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
-    var _ =
-        entry
-            .awaitFirstBuild()
-            .thenRun(() -> bypassAfter(copy, tablets, maxLagNanos - entry.getLagNanos()));
+    CompletableFuture<?> firstBuild = entry.awaitFirstBuild();
+    if (canScanPartitions && !firstBuild.isDone()) {
+      bypassAfter(copy, tablets, MAX_FIRST_BUILD_WAIT.toNanos() + maxLagNanos - entry.getLagNanos());
+    }
+    var _ = firstBuild.thenRun(() -> bypassAfter(copy, tablets, maxLagNanos - entry.getLagNanos()));
     return copy;
   }
 

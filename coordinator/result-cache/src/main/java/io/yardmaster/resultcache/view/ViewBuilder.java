@@ -1,5 +1,8 @@
 package io.yardmaster.resultcache.view;
 
+import io.yardmaster.resultcache.run.KeyNumbering;
+import java.util.List;
+import com.google.common.primitives.Longs;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.vector.Batch;
@@ -36,7 +39,8 @@ public final class ViewBuilder {
       merger = definition.getLayout().createMerger();
       merger.addBatch(keptRows);
       cutoffs = new SeriesCutoffs(definition, keptRows);
-      rowsUntilTruncation = Math.max(MIN_ROWS_BETWEEN_TRUNCATIONS, keptRows.getRowCount());
+      // With fewer rows than the series can hold, another sort would remove few of them.
+      rowsUntilTruncation = Longs.max(MIN_ROWS_BETWEEN_TRUNCATIONS, keptRows.getRowCount(), countSeries(keptRows) * definition.getTruncation().getCapacity() - keptRows.getRowCount());
     }
   }
 
@@ -50,6 +54,11 @@ public final class ViewBuilder {
   /** Returns whether filtering the rows so far costs more than scanning {@code scannedRowCount}. */
   public boolean isFilterTooCostly(long scannedRowCount) {
     return filterCounter != null && filterCounter.isTooCostly(scannedRowCount);
+  }
+
+  private long countSeries(Batch rows) {
+    int keyCount = definition.getLeadingKeyCount();
+    return keyCount == 0 ? 1 : KeyNumbering.create(definition.getBuildTypes().subList(0, keyCount), List.of(rows)).keys().getRowCount();
   }
 
   public ViewState finish() {

@@ -29,6 +29,9 @@ public final class ViewDefinition {
   /** With fewer rows in a group, a node's hash table costs more than it saves. */
   private static final long MIN_ROWS_PER_GROUP = 8;
 
+  /** The same for the two passes of a {@link TruncatedScan}, which also spare the builder's sort. */
+  private static final long MIN_ROWS_PER_KEPT_ROW = 2;
+
   /** Interns the definitions that states use, so that a query neither encodes nor hashes a plan. */
   private static final LoadingCache<Key, ViewDefinition> INSTANCES =
       Caffeine.newBuilder()
@@ -156,11 +159,10 @@ public final class ViewDefinition {
 
   /**
    * Returns whether {@link #createStreamingPlan} is the cheaper plan, given how many rows {@link
-   * #getBuildPlan} has read and returned. It never is with a truncation, for which the builder
-   * sorts.
+   * #getBuildPlan} has read and returned.
    */
   public boolean prefersStreaming(long scannedRowCount, long returnedRowCount) {
-    return truncation == null && returnedRowCount * MIN_ROWS_PER_GROUP > scannedRowCount;
+    return returnedRowCount * (truncation == null ? MIN_ROWS_PER_GROUP : MIN_ROWS_PER_KEPT_ROW) > scannedRowCount;
   }
 
   /** Returns the types of the rows of {@link #getBuildPlan}. */
