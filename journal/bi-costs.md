@@ -81,4 +81,4 @@ The last two include 8 and 11 ms of the nodes' time for loads.
 So the slow run above was probably its cold start on 35 million rows.
 
 **G25's query is not uncached.** In a profile at a third of the scale, on shared cores, the build of a view took 21% of the coordinators' CPU time and all running queries 8%. None of the 1,322 queries was answered.
-That fits the guess that they wait for a view with a group for each row. A build has no early end when its groups turn out to be as many as its rows.
+That fits the guess that they wait for a view with a group for each row. That guess was wrong; see [floods of costly queries](query-floods.md).

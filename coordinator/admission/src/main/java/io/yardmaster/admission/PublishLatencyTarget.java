@@ -18,7 +18,9 @@ final class PublishLatencyTarget {
   /** A raise takes 7 to 20 slow publishes, and must outpace the decay however rare they are. */
   private static final double MIN_HALF_LIFE_PUBLISH_COUNT = 50;
 
-  /** The half-life grows with the square of an episode's duration, and has its maximum from this. */
+  /**
+   * The half-life grows with the square of an episode's duration, and has its maximum from this.
+   */
   private static final double LONG_EPISODE_SECONDS = 300;
 
   /** An episode ends without a raise for this long and this many half-lives. */
@@ -60,9 +62,11 @@ final class PublishLatencyTarget {
    */
   boolean recordFutileDecrease() {
     double raisedNanos = 2 * targetNanos;
-    boolean isNewEpisode = raisedNanos > MAX_EPISODE_RATIO * episodeMaxNanos
-        || raisedNanos < MIN_EPISODE_RATIO * episodeMaxNanos
-        || (secondsSinceRaise > EPISODE_TIMEOUT_SECONDS && halfLivesSinceRaise > EPISODE_TIMEOUT_HALF_LIVES);
+    boolean isNewEpisode =
+        raisedNanos > MAX_EPISODE_RATIO * episodeMaxNanos
+            || raisedNanos < MIN_EPISODE_RATIO * episodeMaxNanos
+            || (secondsSinceRaise > EPISODE_TIMEOUT_SECONDS
+                && halfLivesSinceRaise > EPISODE_TIMEOUT_HALF_LIVES);
     if (isNewEpisode) {
       episodeSeconds = 0;
       episodeMaxNanos = raisedNanos;

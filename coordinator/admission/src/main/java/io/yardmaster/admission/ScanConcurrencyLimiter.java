@@ -59,7 +59,8 @@ public final class ScanConcurrencyLimiter {
     lastDecreaseNanos = lastPublishNanos;
     queue
         .getBudget()
-        .registerGauge("yardmaster.admission.target.latency.seconds", () -> target.getNanos() / 1e9);
+        .registerGauge(
+            "yardmaster.admission.target.latency.seconds", () -> target.getNanos() / 1e9);
   }
 
   /** Reports that a transaction has just become visible, {@code latency} after its commit. */

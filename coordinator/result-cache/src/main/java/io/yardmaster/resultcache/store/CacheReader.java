@@ -36,7 +36,9 @@ public final class CacheReader implements AutoCloseable {
    */
   private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
-  /** Most first builds end within this time, and one of a hundred scans' cost must not stop a panel. */
+  /**
+   * Most first builds end within this time, and one of a hundred scans' cost must not stop a panel.
+   */
   private static final Duration MAX_FIRST_BUILD_WAIT = Duration.ofSeconds(3);
 
   private final EntryServices services;
@@ -349,7 +351,8 @@ public final class CacheReader implements AutoCloseable {
 
   /**
    * Returns a copy of {@code state} that is empty once the entry lags too much and the query may
-   * bypass it. The advance continues. The time of a first build is lag only beyond {@link #MAX_FIRST_BUILD_WAIT}.
+   * bypass it. The advance continues. The time of a first build is lag only beyond {@link
+   * #MAX_FIRST_BUILD_WAIT}.
    */
   private CompletableFuture<Optional<EntryState>> limitLag(
       CompletableFuture<Optional<EntryState>> state, CacheEntry entry, PartitionTablets tablets) {
@@ -357,7 +360,8 @@ public final class CacheReader implements AutoCloseable {
     long maxLagNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
     CompletableFuture<?> firstBuild = entry.awaitFirstBuild();
     if (canScanPartitions && !firstBuild.isDone()) {
-      bypassAfter(copy, tablets, MAX_FIRST_BUILD_WAIT.toNanos() + maxLagNanos - entry.getLagNanos());
+      bypassAfter(
+          copy, tablets, MAX_FIRST_BUILD_WAIT.toNanos() + maxLagNanos - entry.getLagNanos());
     }
     var _ = firstBuild.thenRun(() -> bypassAfter(copy, tablets, maxLagNanos - entry.getLagNanos()));
     return copy;

@@ -1,11 +1,11 @@
 package io.yardmaster.resultcache.view;
 
-import io.yardmaster.resultcache.run.KeyNumbering;
-import java.util.List;
 import com.google.common.primitives.Longs;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.resultcache.run.KeyNumbering;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,12 @@ public final class ViewBuilder {
       merger.addBatch(keptRows);
       cutoffs = new SeriesCutoffs(definition, keptRows);
       // With fewer rows than the series can hold, another sort would remove few of them.
-      rowsUntilTruncation = Longs.max(MIN_ROWS_BETWEEN_TRUNCATIONS, keptRows.getRowCount(), countSeries(keptRows) * definition.getTruncation().getCapacity() - keptRows.getRowCount());
+      rowsUntilTruncation =
+          Longs.max(
+              MIN_ROWS_BETWEEN_TRUNCATIONS,
+              keptRows.getRowCount(),
+              countSeries(keptRows) * definition.getTruncation().getCapacity()
+                  - keptRows.getRowCount());
     }
   }
 
@@ -58,7 +63,11 @@ public final class ViewBuilder {
 
   private long countSeries(Batch rows) {
     int keyCount = definition.getLeadingKeyCount();
-    return keyCount == 0 ? 1 : KeyNumbering.create(definition.getBuildTypes().subList(0, keyCount), List.of(rows)).keys().getRowCount();
+    return keyCount == 0
+        ? 1
+        : KeyNumbering.create(definition.getBuildTypes().subList(0, keyCount), List.of(rows))
+            .keys()
+            .getRowCount();
   }
 
   public ViewState finish() {

@@ -29,7 +29,9 @@ public final class ViewDefinition {
   /** With fewer rows in a group, a node's hash table costs more than it saves. */
   private static final long MIN_ROWS_PER_GROUP = 8;
 
-  /** The same for the two passes of a {@link TruncatedScan}, which also spare the builder's sort. */
+  /**
+   * The same for the two passes of a {@link TruncatedScan}, which also spare the builder's sort.
+   */
   private static final long MIN_ROWS_PER_KEPT_ROW = 2;
 
   /** Interns the definitions that states use, so that a query neither encodes nor hashes a plan. */
@@ -162,7 +164,8 @@ public final class ViewDefinition {
    * #getBuildPlan} has read and returned.
    */
   public boolean prefersStreaming(long scannedRowCount, long returnedRowCount) {
-    return returnedRowCount * (truncation == null ? MIN_ROWS_PER_GROUP : MIN_ROWS_PER_KEPT_ROW) > scannedRowCount;
+    return returnedRowCount * (truncation == null ? MIN_ROWS_PER_GROUP : MIN_ROWS_PER_KEPT_ROW)
+        > scannedRowCount;
   }
 
   /** Returns the types of the rows of {@link #getBuildPlan}. */

@@ -1,0 +1,88 @@
+# Floods of costly queries
+
+## Problem
+
+Beside 200 uncached queries a second, [loads took 3.6 / 9 s](bi-costs.md#at-full-size) (p50 / p99), and none of those queries seemed to be answered. There were four causes, and the one that we had guessed was not among them.
+
+## The wrong guess
+
+The guess was that `audit_code % N < N` is pulled up into one view with a group for each row. So the first change was a limit on such views (`FilterCost`, below). **It changed nothing:** loads still had a p99 of 2.6 s.
+A unit test of it then failed for a column with few values, which showed why. The conjunct is a comparison with the operand `audit_code % N`, so each query has a view of its own, and should never have been built.
+
+## A retry looked like a recurrence
+
+One coordinator had started 173 builds in a minute. A view is built when it occurs for the second time, and three things made a single query count twice: a hedge to the second owner, the client's retry after a refusal, and
+the first minute after a start, in which every large miss is built. An overload causes the first two, so it fed itself. The builds also bypass the queue that refuses scans.
+
+| Option | Verdict |
+|---|---|
+| Forget the view when its query is refused | Leaves the hedge and the first minute, and needs a message to the peers |
+| A budget of time for each plan shape, paid by its misses | A build of a view with a group for each row costs many scans, and is charged too late |
+| Build only after a query has scanned | Loses the shared build after a restart |
+| **That, but each shape may have two unused builds** (`SpeculationLimiter`) | Chosen. A hit frees the slot, so dashboards keep their early builds. |
+
+At a third of the scale, on 12 cores of a **shared** machine, with 60 uncached queries a second; p50 / p99 in ms, one run each:
+
+| Build | Loads | Panels | Selective queries |
+|---|---|---|---|
+| Before | 274 / 2,129 | 72 / 1,762 | 80 / 1,873 |
+| With `FilterCost` | 376 / 2,644 | 98 / 999 | 99 / 935 |
+| Also with `SpeculationLimiter` | 201 / 708 | 42 / 207 | 45 / 236 |
+
+## The driver hid the answers
+
+Its connections take queries in order, so in an overload they spend the window on those of the warm-up, which were not counted. `uncached_queries.per_second` now counts every answer during the window. The latency of these
+queries is still `Infinity`, as it must be for an open loop above the capacity.
+
+## The pacer kept its target from the cold start
+
+With the builds gone, cheap queries still had a p99 of 240 to 1,400 ms on an idle 32-core VM, and it followed the [pacer's](heavy-neighbors.md#pacing-scans) target:
+
+| Filter of the flood | Target at the end, in ms | Queries, p99 | Loads, p99 |
+|---|---|---|---|
+| None | 30 | 24 | 307 |
+| `audit_code % N < N` | 68 | 236 | 577 |
+| Two ranges | 136 | 384 | 873 |
+| `md5(concat(audit_code, N)) <> status` | 272 | 451 | 1,099 |
+| `audit_code % N < audit_code + N`, with `target_publish_latency=10ms` | 270 | 1,406 | 1,533 |
+
+The target doubles when fewer scans do not help, as while the JIT compilers run. It decayed with a half-life of 5 minutes, or followed the mean latency down. But a flood keeps that mean at the target.
+
+| Option | Verdict |
+|---|---|
+| Bound the target by the lowest recent latency | By estimate, the troughs under a flood are no lower than chance makes them on a slow disk. Not built |
+| Stop all scans periodically to measure the latency without them | Needs the coordinators to agree on a time, and long fragments do not drain. Not built |
+| **A half-life of 2 s, which grows to 5 minutes while the same level keeps proving necessary** | Chosen (`PublishLatencyTarget`). Alone it left the model's slow cluster 276 of its 1,000 cores. |
+| **Also restore the limit when a lower target has proved futile** | Chosen |
+
+**The price** is the first minutes on a cluster whose publishes are always slow. The median limit in the model of `ScanConcurrencyLimiterTest`, with 1,000 idle cores and 40 publishes a second:
+
+| Mean latency | Rule | Minutes 0 to 2 | 2 to 4 | 16 to 31 |
+|---|---|---|---|---|
+| 40 ms | Before | 289 | 728 | 573 |
+| | After | 14 | 683 | 736 |
+| 200 ms | Before | 338 | 411 | 1,024 |
+| | After | 4 | 125 | 1,074 |
+
+Setting `target_publish_latency` avoids it.
+
+## Filters that are costly on a view
+
+The guessed case does exist, for `a % N < b` or two wide ranges. `FilterCost` counts the values that the coordinator visits for the filter alone, and allows an eighth of the scan's rows, or 100,000. Times were rejected, since they rise in an overload.
+
+- A build counts the distinct operands, and ends at that limit, for an hour. Its first step cannot decide, because a column with 20,000 values looks unique in one tablet.
+- An answer estimates its visits from the dictionaries (`SearchCost`), and scans above the limit. That covers views that have grown, and ranges whose cost depends on the literals. The entry gets no credit for such a query.
+- A substring search counts only the strings that contain its literal, by a sample.
+
+Keyed views and joins of views do not have the second check.
+
+## Substring searches after a start
+
+On 1,000 nodes, searches had a p50 of 16 s while the coordinators were half idle. They all waited for one first build, whose nodes make two passes to truncate series that have one row each. Locally that build took 47 s of CPU for 2.9 million
+rows, over half of it in repeated hashing and sorting.
+
+- A truncated build now streams once its first step has returned over half of the rows.
+- The builder sorts again only when it has as many rows as the known series can hold.
+- After 4 s, queries scan beside a first build, within the [limit on such scans](cache-overload.md).
+
+These three were not timed apart.
