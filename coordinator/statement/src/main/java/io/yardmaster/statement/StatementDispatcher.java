@@ -84,7 +84,7 @@ final class StatementDispatcher {
     this.loads = loads;
     this.predicateBudget = predicateBudget;
     this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
-    this.readStatements = new ReadStatements(parser, queries, sessions, incidents, routineLoads);
+    this.readStatements = new ReadStatements(queries, sessions, incidents, routineLoads);
   }
 
   StatementResult executeStatement(StatementContext context, ResultSink sink) {

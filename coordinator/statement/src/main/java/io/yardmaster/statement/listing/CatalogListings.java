@@ -16,7 +16,6 @@ import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.sql.SqlText;
-import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.CatalogListingContext;
 import io.yardmaster.sql.grammar.SqlParser.DatabaseClauseContext;
@@ -53,8 +52,7 @@ public final class CatalogListings {
     this.catalog = catalog;
   }
 
-  public VirtualTable createListing(
-      CatalogListingContext syntax, boolean full, SqlTextParser parser) {
+  public VirtualTable createListing(CatalogListingContext syntax, boolean full) {
     return switch (syntax) {
       case ShowDatabasesContext _ ->
           new Listing<String>().addText("Database", name -> name).build(catalog::listDatabases);
@@ -65,10 +63,12 @@ public final class CatalogListings {
       case ShowColumnsContext show ->
           listColumns(resolveTableName(show.qualifiedName(), show.databaseClause()), full);
       case SqlParser.ShowIndexBuildsContext show ->
-          new IndexListings(context, catalog, parser)
+          catalog
+              .getIndexListings()
               .listBuilds(listStoredTables(resolveDatabase(show.databaseClause(), context)));
       case ShowIndexesContext show ->
-          new IndexListings(context, catalog, parser)
+          catalog
+              .getIndexListings()
               .listIndexes(
                   catalog.getRelation(
                       resolveTableName(show.qualifiedName(), show.databaseClause())));

@@ -303,7 +303,9 @@ public final class ClusterListings {
                 .toList();
     List<Partition> partitions =
         tables.stream()
-            .flatMap(table -> Tables.getPartitions(context.getImage(), table, List.of()).stream())
+            .flatMap(
+                table ->
+                    Tables.getPartitionsAndSegments(context.getImage(), table, List.of()).stream())
             .toList();
     Map<Long, DataSize> sizes =
         ReplicaReport.fetchReports(partitions, context)
@@ -330,7 +332,7 @@ public final class ClusterListings {
 
   private List<Partition> getPartitions(
       QualifiedNameContext name, @Nullable PartitionSelectionContext selection) {
-    return Tables.getPartitions(
+    return Tables.getPartitionsAndSegments(
         context.getImage(), getTable(name), Clauses.decodePartitionNames(selection));
   }
 

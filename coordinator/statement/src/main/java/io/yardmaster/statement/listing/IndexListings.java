@@ -17,6 +17,7 @@ import io.yardmaster.statement.definition.DeclaredIndex;
 import io.yardmaster.statement.index.IndexBuild;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.SqlQuoting;
+import io.yardmaster.statement.support.TableName;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +26,39 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** SHOW INDEX and SHOW BUILD INDEX. */
+/** SHOW INDEX, SHOW BUILD INDEX, and the rows of {@code information_schema.statistics}. */
 final class IndexListings {
   /** One column of the primary key, which has no {@code index}, or of a declared index. */
-  private record IndexColumn(
-      @Nullable DeclaredIndex index, int position, ColumnDefinition definition, String state) {}
+  record IndexColumn(
+      TableName relation,
+      @Nullable DeclaredIndex index,
+      int position,
+      ColumnDefinition definition,
+      String state) {
+    int getNonUnique() {
+      return index == null ? 0 : 1;
+    }
+
+    String getIndexName() {
+      return index == null ? "PRIMARY" : index.name();
+    }
+
+    @Nullable String getCollation() {
+      return index == null ? "A" : null;
+    }
+
+    String getNullability() {
+      return definition.getColumn().getNullable() ? "YES" : "NO";
+    }
+
+    String getIndexType() {
+      return index == null ? "BTREE" : index.kind();
+    }
+
+    String getIndexComment() {
+      return index == null ? "" : index.comment();
+    }
+  }
 
   private record Build(Job job, Table table, IndexBuildDefinition definition) {}
 
@@ -43,33 +72,45 @@ final class IndexListings {
     this.parser = parser;
   }
 
-  VirtualTable listIndexes(VisibleCatalog.Relation relation) {
+  Stream<IndexColumn> streamIndexColumns(VisibleCatalog.Relation relation) {
     List<IndexColumn> rows = new ArrayList<>();
     catalog
         .listPrimaryKey(relation)
-        .forEach(key -> rows.add(new IndexColumn(null, key.position(), key.definition(), "")));
+        .forEach(
+            key ->
+                rows.add(
+                    new IndexColumn(relation.name(), null, key.position(), key.definition(), "")));
     if (relation.content() instanceof CatalogRelation.StoredTable(Table table)) {
       for (DeclaredIndex index : DeclaredIndex.listIndexes(table.definition(), parser)) {
         for (int column = 0; column < index.columns().size(); column++) {
           rows.add(
               new IndexColumn(
-                  index, column + 1, index.columns().get(column), describeState(table, index)));
+                  relation.name(),
+                  index,
+                  column + 1,
+                  index.columns().get(column),
+                  describeState(table, index)));
         }
       }
     }
+    return rows.stream();
+  }
+
+  VirtualTable listIndexes(VisibleCatalog.Relation relation) {
+    List<IndexColumn> rows = streamIndexColumns(relation).toList();
     return new Listing<IndexColumn>()
         .addText("Table", _ -> relation.name().table())
-        .addInteger("Non_unique", row -> row.index() == null ? 0 : 1)
-        .addText("Key_name", row -> row.index() == null ? "PRIMARY" : row.index().name())
+        .addInteger("Non_unique", IndexColumn::getNonUnique)
+        .addText("Key_name", IndexColumn::getIndexName)
         .addInteger("Seq_in_index", IndexColumn::position)
         .addText("Column_name", row -> row.definition().getName())
-        .addText("Collation", row -> row.index() == null ? "A" : null)
+        .addText("Collation", IndexColumn::getCollation)
         .addNulls(Types.BIGINT, "Cardinality Sub_part")
         .addNulls(Types.STRING, "Packed")
-        .addText("Null", row -> row.definition().getColumn().getNullable() ? "YES" : "NO")
-        .addText("Index_type", row -> row.index() == null ? "BTREE" : row.index().kind())
+        .addText("Null", IndexColumn::getNullability)
+        .addText("Index_type", IndexColumn::getIndexType)
         .addText("Comment", IndexColumn::state)
-        .addText("Index_comment", row -> row.index() == null ? "" : row.index().comment())
+        .addText("Index_comment", IndexColumn::getIndexComment)
         .build(rows::stream);
   }
 

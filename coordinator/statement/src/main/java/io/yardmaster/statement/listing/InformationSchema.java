@@ -16,6 +16,7 @@ import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.statement.definition.TablePrinter;
+import io.yardmaster.statement.listing.IndexListings.IndexColumn;
 import io.yardmaster.statement.listing.VisibleCatalog.Relation;
 import io.yardmaster.statement.listing.VisibleCatalog.RelationColumn;
 import io.yardmaster.statement.session.SystemVariables;
@@ -210,22 +211,24 @@ final class InformationSchema {
   }
 
   private static VirtualTable listStatistics(VisibleCatalog catalog) {
-    return beginListing(RelationColumn::relation)
-        .addInteger("NON_UNIQUE", _ -> 0)
+    return beginListing(IndexColumn::relation)
+        .addInteger("NON_UNIQUE", IndexColumn::getNonUnique)
         .addText("INDEX_SCHEMA", column -> column.relation().database())
-        .addText("INDEX_NAME", _ -> "PRIMARY")
-        .addInteger("SEQ_IN_INDEX", RelationColumn::position)
+        .addText("INDEX_NAME", IndexColumn::getIndexName)
+        .addInteger("SEQ_IN_INDEX", IndexColumn::position)
         .addText("COLUMN_NAME", column -> column.definition().getName())
-        .addText("COLLATION", _ -> "A")
+        .addText("COLLATION", IndexColumn::getCollation)
         .addNulls(Types.BIGINT, "CARDINALITY SUB_PART")
         .addNulls(Types.STRING, "PACKED")
-        .addText("NULLABLE", RelationColumn::getNullability)
-        .addText("INDEX_TYPE", _ -> "BTREE")
-        .addText("COMMENT", _ -> "")
-        .addText("INDEX_COMMENT", _ -> "")
+        .addText("NULLABLE", IndexColumn::getNullability)
+        .addText("INDEX_TYPE", IndexColumn::getIndexType)
+        .addText("COMMENT", IndexColumn::state)
+        .addText("INDEX_COMMENT", IndexColumn::getIndexComment)
         .buildFiltered(
             filter ->
-                Listing.flatMapLazily(catalog.listAllRelations(filter), catalog::listPrimaryKey));
+                Listing.flatMapLazily(
+                    catalog.listAllRelations(filter),
+                    catalog.getIndexListings()::streamIndexColumns));
   }
 
   private static VirtualTable listViews(VisibleCatalog catalog) {

@@ -22,6 +22,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
@@ -104,12 +105,16 @@ public final class VisibleCatalog {
   }
 
   private final StatementContext context;
+  private final SqlTextParser parser;
   private final Function<ViewDefinition, List<ResultColumn>> viewDescriber;
 
   /** {@code viewDescriber} plans a view and returns its columns. */
   public VisibleCatalog(
-      StatementContext context, Function<ViewDefinition, List<ResultColumn>> viewDescriber) {
+      StatementContext context,
+      SqlTextParser parser,
+      Function<ViewDefinition, List<ResultColumn>> viewDescriber) {
     this.context = context;
+    this.parser = parser;
     this.viewDescriber = viewDescriber;
   }
 
@@ -262,6 +267,10 @@ public final class VisibleCatalog {
 
   StatementContext getContext() {
     return context;
+  }
+
+  IndexListings getIndexListings() {
+    return new IndexListings(context, this, parser);
   }
 
   ZoneId getTimeZone() {

@@ -48,16 +48,15 @@ final class ConsistencyCheck {
   }
 
   private final StatementContext context;
-  private final Table table;
   private final List<Partition> partitions;
   private final Map<Long, TabletResult> resultsByTabletId = new TreeMap<>();
 
   ConsistencyCheck(CheckTableStatementContext statement, StatementContext context) {
     this.context = context;
-    this.table =
+    Table table =
         context.getTable(Privilege.ADMIN_PRIV, context.resolveTableName(statement.qualifiedName()));
     this.partitions =
-        Tables.getPartitions(
+        Tables.getPartitionsAndSegments(
             context.getImage(),
             table,
             Clauses.decodePartitionNames(statement.partitionSelection()));
@@ -90,7 +89,7 @@ final class ConsistencyCheck {
         new ReplicaDigests(
             context.getCluster().storageClient(),
             context.getImage(),
-            table,
+            context.getImage().getTableOf(partition),
             context.getRemainingTime());
     for (var result : digests.fetchFindings(PlacedReplica.listReplicas(List.of(partition)))) {
       Finding finding = context.awaitResult(result);

@@ -207,7 +207,9 @@ public final class QueryRunner {
 
   VisibleCatalog createCatalog(StatementContext context) {
     return new VisibleCatalog(
-        context, view -> planSelectAll(context, new CatalogRelation.View(view), "").columns());
+        context,
+        parser,
+        view -> planSelectAll(context, new CatalogRelation.View(view), "").columns());
   }
 
   private List<String> analyzePlan(StatementContext context, QueryPlan plan) {

@@ -5,7 +5,6 @@ import static io.yardmaster.sql.Syntax.getSourceText;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.routineload.RoutineLoadService;
-import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DescribeStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.ExplainStatementContext;
@@ -32,20 +31,17 @@ import java.util.stream.Stream;
 
 /** SHOW, DESCRIBE and EXPLAIN. */
 public final class ReadStatements {
-  private final SqlTextParser parser;
   private final QueryRunner queries;
   private final SessionRegistry sessions;
   private final Incidents incidents;
   private final RoutineLoadService routineLoads;
 
   public ReadStatements(
-      SqlTextParser parser,
       QueryRunner queries,
       SessionRegistry sessions,
       Incidents incidents,
       RoutineLoadService routineLoads) {
     this.routineLoads = routineLoads;
-    this.parser = parser;
     this.queries = queries;
     this.sessions = sessions;
     this.incidents = incidents;
@@ -77,7 +73,7 @@ public final class ReadStatements {
       ShowStatementContext show, StatementContext context, VisibleCatalog catalog) {
     if (show.catalogListing() != null) {
       return new CatalogListings(context, catalog)
-          .createListing(show.catalogListing(), show.full != null, parser);
+          .createListing(show.catalogListing(), show.full != null);
     }
     if (show.routineLoadListing() != null) {
       return new RoutineLoadListings(context, routineLoads)

@@ -12,6 +12,7 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinitionOrBuilder;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Look-ups in a table's definition. */
 public final class Tables {
@@ -81,6 +82,17 @@ public final class Tables {
     return table.selectPartitions(names).stream()
         .map(entry -> image.getPartition(entry.id()))
         .toList();
+  }
+
+  /** Like {@link #getPartitions}. If {@code names} is empty, the segments of the indexes follow. */
+  public static List<Partition> getPartitionsAndSegments(
+      MetadataImage image, Table table, List<String> names) {
+    Stream<Partition> segments =
+        table.companions().stream()
+            .filter(_ -> names.isEmpty())
+            .flatMap(companion -> companion.getSegmentsList().stream())
+            .map(segment -> image.getPartition(segment.getPartitionId()));
+    return Stream.concat(getPartitions(image, table, names).stream(), segments).toList();
   }
 
   public static PartitionStatistics sumStatistics(MetadataImage image, Table table) {

@@ -54,6 +54,30 @@ class IndexTest {
   }
 
   @Test
+  void listingsIncludeTheIndexAndItsTablets() {
+    database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
+    database.loadRows("t", createLines(0, 100));
+
+    // The table has five tablets, and its index two.
+    String check = "ADMIN CHECK TABLE $db.t";
+    Polling.requireWithin(
+        Duration.ofMinutes(2),
+        check,
+        () ->
+            database.executeSql(check).stream().filter(row -> row.contains(", OK, ")).count() == 7);
+    assertThat(database.executeSql("ADMIN CHECK TABLE $db.t PARTITION (t)")).hasSize(5);
+    assertThat(database.executeSql("SHOW TABLETS FROM $db.t").toString()).contains("segment_");
+    assertThat(database.executeSql("SHOW DATA FROM $db.t WHERE ReplicaCount >= 21")).hasSize(1);
+    assertThat(
+            database.executeSql(
+                """
+                SELECT index_name, non_unique, column_name, index_type, comment
+                FROM information_schema.statistics WHERE table_schema = '$db'
+                """))
+        .containsExactly("[i, 1, code, INVERTED, complete]");
+  }
+
+  @Test
   void joinSeeksThroughTheIndexWithTheValuesOfALookUp() {
     database.executeSql("CREATE TABLE $db.t (%s, INDEX i (code)) %s".formatted(COLUMNS, LAYOUT));
     database.executeSql("CREATE TABLE $db.orders (%s) %s".formatted(COLUMNS, LAYOUT));
