@@ -2,8 +2,6 @@ package io.yardmaster.acceptance.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.yardmaster.cli.cluster.ClusterException;
-import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -26,6 +24,7 @@ class RewriteDifferentialTest {
   private String aggregation;
   private String precommitLabel;
   private boolean isSwitchBlocked;
+  private boolean isCodeTinyInt;
 
   /** Those would have to list an added key column. */
   private boolean hasPartialLoads;
@@ -54,19 +53,25 @@ class RewriteDifferentialTest {
         DISTRIBUTED BY HASH (id) BUCKETS 9 %s
         """
             .formatted(aggregation, aggregation.isEmpty() ? "" : "SUM", keyModel, properties));
-    for (int step = 0; step < STEP_COUNT; step++) {
-      if (step == STEP_COUNT / 2 && rewriteCount == 1) {
-        finishRewrite(); // So that a second one starts, however fast the steps are.
-      }
+    runSteps(STEP_COUNT, /* deletesKeys= */ properties.isEmpty());
+    finishRewrite();
+    if (rewriteCount == 1) {
+      // The first rewrite has outlasted all steps.
+      runSteps(STEP_COUNT / 2, /* deletesKeys= */ properties.isEmpty());
+      finishRewrite();
+    }
+    assertThat(rewriteCount).isGreaterThan(1);
+  }
+
+  private void runSteps(int stepCount, boolean deletesKeys) {
+    for (int step = 0; step < stepCount; step++) {
       advanceRewrite();
       // Several writes in a row share a round of the log.
       for (int count = random.nextInt(3); count >= 0; count--) {
-        writeRows(/* deletesKeys= */ properties.isEmpty());
+        writeRows(deletesKeys);
       }
       compareTables();
     }
-    finishRewrite();
-    assertThat(rewriteCount).isGreaterThan(1);
   }
 
   private void finishRewrite() {
@@ -89,8 +94,12 @@ class RewriteDifferentialTest {
         runStatement("ALTER TABLE $db.t ADD TEMPORARY PARTITION obstacle VALUES IN (99)");
       }
       String change = drawChange();
-      if (change.startsWith("MODIFY COLUMN code SMALLINT")) {
-        commitPrecommit(); // A widening is refused beside a pre-commit from before a rewrite.
+      if (change.startsWith("MODIFY COLUMN code")) {
+        boolean isTinyInt = change.contains("TINYINT");
+        if (isCodeTinyInt && !isTinyInt) {
+          commitPrecommit(); // A widening is refused beside a pre-commit from before a rewrite.
+        }
+        isCodeTinyInt = isTinyInt;
       }
       runStatement("ALTER TABLE $db.t " + change);
     }
@@ -220,20 +229,7 @@ class RewriteDifferentialTest {
 
   private void runOnBoth(String sql) {
     history.add(sql);
-    TABLES.forEach(name -> executeWithRetry(sql.replace("$table", "$db." + name)));
-  }
-
-  /** A TRUNCATE that a switch overtakes fails with a conflict, and changes nothing. */
-  private void executeWithRetry(String sql) {
-    try {
-      database.executeSql(sql);
-    } catch (ClusterException e) {
-      if (!sql.startsWith("TRUNCATE")
-          || !(e.getCause() instanceof SQLTransactionRollbackException)) {
-        throw e;
-      }
-      database.executeSql(sql);
-    }
+    TABLES.forEach(name -> database.executeSql(sql.replace("$table", "$db." + name)));
   }
 
   private void runStatement(String sql) {
