@@ -3,15 +3,12 @@ package io.yardmaster.simulator.check;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Companions;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.PrecommitRedoLogs;
-import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.history.MemoryStore;
@@ -23,10 +20,8 @@ import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.Placement;
-import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import io.yardmaster.metadata.proto.Visible;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.PartitionVersion;
@@ -38,10 +33,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Replays each record at the moment of its commit, and checks what it decided (S4, S6, S7, S9). */
+/** Replays each record at the moment of its commit, and checks what it decided (S4, S7). */
 final class JournalChecker {
   private final Scheduler scheduler;
   private final NodeEvidence evidence;
@@ -49,6 +43,8 @@ final class JournalChecker {
   private final IndexChecker indexes;
   private final RedoLogChecker redoLogs;
   private final ReplicationFactorChecker replicationFactors;
+  private final VisibilityChecker visibility;
+  private final ReplicaChangeChecker replicaChanges;
   private final MemoryStore store = new MemoryStore();
 
   /** The latest outcome of each transaction, which never says VISIBLE. */
@@ -60,7 +56,6 @@ final class JournalChecker {
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
   private final SetMultimap<Long, Long> tabletIdsBySegmentId = HashMultimap.create();
   private final Set<Long> discardedTxnIds = new HashSet<>();
-  private final Set<Long> txnIdsWithVisibleSegments = new HashSet<>();
   private final Set<Long> forcedTxnIds = new HashSet<>();
   private final Set<Long> journaledTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
@@ -72,6 +67,8 @@ final class JournalChecker {
     redoLogs = new RedoLogChecker(scheduler);
     replicationFactors = new ReplicationFactorChecker(scheduler);
     preconditions = new PreconditionChecker(scheduler);
+    visibility = new VisibilityChecker(scheduler, evidence);
+    replicaChanges = new ReplicaChangeChecker(scheduler, evidence, this::listStagedWrites);
   }
 
   MetadataImage getImage() {
@@ -130,7 +127,7 @@ final class JournalChecker {
           outcome);
       checkReversibleCutOver(before, record);
       preconditions.checkFeatureLevel(before, record.getCommit());
-      checkVisibleVersions(before);
+      visibility.checkVisibleVersions(before, image);
       replicationFactors.checkRecord(before, image, record);
       redoLogs.checkRecord(before, image, record, outcome);
       if (outcome.getErrorCode().isEmpty()) {
@@ -172,8 +169,11 @@ final class JournalChecker {
               before.partitions().isEmpty()
                   ? "feature level: raised without data"
                   : "feature level: raised with data");
-      case VISIBLE -> checkAtomicVisibility(record.getVisible());
-      case REPLICA_CHANGE -> checkReplicaChange(before, record.getReplicaChange());
+      case VISIBLE ->
+          visibility.checkAtomicVisibility(
+              image, record.getVisible(), getDecision(record.getVisible().getTxnId()));
+      case REPLICA_CHANGE ->
+          replicaChanges.checkReplicaChange(before, image, record.getReplicaChange());
       default -> {}
     }
   }
@@ -195,7 +195,6 @@ final class JournalChecker {
   }
 
   private void checkRecycledPrecommits(MetadataImage before) {
-
     for (long txnId : image.unfinishedTransactions().keySet()) {
       for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
         Partition partition = image.partitions().get(write.getPartitionId());
@@ -347,7 +346,8 @@ final class JournalChecker {
         Tablet tablet = partition.layout().getTablet(bucket);
         committedTabletIds.add(tablet.id());
         scheduler.checkRule(
-            hasMajority(partition, tablet, replica -> evidence.hasStaged(before, replica, txnId)),
+            NodeEvidence.hasMajority(
+                partition, tablet, replica -> evidence.hasStaged(before, replica, txnId)),
             Rule.S4,
             "txnId=%d committed without a staged majority of %s",
             txnId,
@@ -387,120 +387,8 @@ final class JournalChecker {
         precommitTxnId, precommit.toBuilder().setState(TransactionState.COMMITTED).build());
   }
 
-  private void checkVisibleVersions(MetadataImage before) {
-    for (Partition partition : image.partitions().values()) {
-      Partition previous = before.partitions().get(partition.id());
-      long previousVersion =
-          previous == null ? Partition.INITIAL_VERSION : previous.visibleVersion();
-      long version = partition.visibleVersion();
-      if (version != previousVersion) {
-        scheduler.checkRule(
-            version == previousVersion + 1,
-            Rule.S6,
-            "partitionId=%d went from visibleVersion=%d to %d",
-            partition.id(),
-            previousVersion,
-            version);
-      }
-      if (previous != null) {
-        checkTabletVersions(previous, partition);
-      }
-    }
-  }
-
-  private void checkTabletVersions(Partition previous, Partition partition) {
-    for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
-      long previousVersion = previous.getVisibleTabletVersion(bucket);
-      long version = partition.getVisibleTabletVersion(bucket);
-      if (version != previousVersion) {
-        Tablet tablet = partition.layout().getTablet(bucket);
-        scheduler.checkRule(
-            version == previousVersion + 1
-                && hasMajority(
-                    partition, tablet, replica -> evidence.hasVersion(image, replica, version)),
-            Rule.S6,
-            "version=%d became visible after version=%d without a majority of %s",
-            version,
-            previousVersion,
-            tablet);
-      }
-    }
-  }
-
-  private void checkAtomicVisibility(Visible record) {
-    long txnId = record.getTxnId();
-    boolean hadVisibleSegments = txnIdsWithVisibleSegments.remove(txnId);
-    for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
-      Partition partition = image.partitions().get(write.getPartitionId());
-      if (partition == null) {
-        continue;
-      }
-      long excess = partition.visibleVersion() - write.getVersion();
-      // Only a segment that an earlier record has made visible may have gone on since.
-      boolean isExpected =
-          Companions.isSegment(partition)
-              ? (hadVisibleSegments ? excess >= 0 : excess == 0)
-              : (record.getSegmentsOnly() ? excess < 0 : excess == 0);
-      scheduler.checkRule(
-          isExpected,
-          Rule.S6,
-          "After %s, visibleVersion=%d does not match %s",
-          record,
-          partition.visibleVersion(),
-          write);
-    }
-    if (record.getSegmentsOnly()) {
-      txnIdsWithVisibleSegments.add(txnId);
-      scheduler.incrementCounter("visible: segments only");
-    }
-  }
-
-  private void checkReplicaChange(MetadataImage before, ReplicaChange change) {
-    scheduler.incrementCounter("replica change: " + change.getKindCase());
-    Partition partition = image.getPartition(change.getPartitionId());
-    Tablet previous = before.getPartition(partition.id()).layout().getTablet(change.getBucket());
-    Tablet tablet = partition.layout().getTablet(change.getBucket());
-    long visibleVersion = partition.getVisibleTabletVersion(change.getBucket());
-    for (Replica voter : tablet.getVoters()) {
-      scheduler.checkRule(
-          previous.getVoters().contains(voter) || evidence.hasVersion(image, voter, visibleVersion),
-          Rule.S9,
-          "%s votes without visibleVersion=%d",
-          voter,
-          visibleVersion);
-    }
-    // No commit precedes a partition's creation, so until then a removal can lose nothing.
-    scheduler.checkRule(
-        !partition.created()
-            || previous.getVoters().stream()
-                .allMatch(voter -> tablet.findReplica(voter.id()).isPresent())
-            || hasMajority(
-                partition, tablet, replica -> isComplete(partition, change.getBucket(), replica)),
-        Rule.S9,
-        "A voter was removed without a complete majority in %s",
-        tablet);
-  }
-
-  private boolean isComplete(Partition partition, int bucket, Replica replica) {
-    for (long txnId : Sets.difference(image.unfinishedTransactions().keySet(), journaledTxnIds)) {
-      for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
-        if (write.getPartitionId() != partition.id()
-            || !PartitionWrites.includesBucket(write, bucket)) {
-          continue;
-        }
-        long version = PartitionWrites.getTabletVersion(write, bucket);
-        boolean published = version > 0 && evidence.hasVersion(image, replica, version);
-        if (!published && !evidence.hasStaged(image, replica, txnId)) {
-          return false;
-        }
-      }
-    }
-    return evidence.hasVersion(image, replica, partition.getVisibleTabletVersion(bucket));
-  }
-
-  private boolean hasMajority(Partition partition, Tablet tablet, Predicate<Replica> condition) {
-    List<Replica> voters = tablet.getVoters();
-    return 2 * voters.stream().filter(condition).count()
-        > Math.max(partition.layout().getReplicationFactor(), voters.size());
+  /** A journaled pre-commit has staged nothing. */
+  private List<PartitionWrite> listStagedWrites(long txnId) {
+    return journaledTxnIds.contains(txnId) ? List.of() : getDecision(txnId).getPartitionsList();
   }
 }

@@ -4,7 +4,9 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
@@ -12,8 +14,10 @@ import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Everything that each node process has said that it holds, whether or not the reply arrived. A
@@ -68,5 +72,11 @@ final class NodeEvidence {
 
   boolean hasStaged(MetadataImage image, Replica replica, long txnId) {
     return stagedTxnIds.containsEntry(Holder.of(image, replica), txnId);
+  }
+
+  static boolean hasMajority(Partition partition, Tablet tablet, Predicate<Replica> condition) {
+    List<Replica> voters = tablet.getVoters();
+    return 2 * voters.stream().filter(condition).count()
+        > Math.max(partition.layout().getReplicationFactor(), voters.size());
   }
 }
