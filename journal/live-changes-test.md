@@ -26,7 +26,7 @@ It now takes the layout's, and `ReplicationFactorChecker` checks every change of
 
 **`possibly_removed` turns on in a second export.** `ManifestRoundTripTest` shows it at seed 263, step 270, and in no earlier seed. A transaction over two tables is committed and not yet visible; one table is truncated, and the two are swapped.
 The source answers for each table with that table's own part, and says "present" twice. An import has the transaction's partitions and no swaps, and sees that one is gone.
-So the second export is the accurate one. The label stays taken in both, and only the warning in the reply to a retry differs. Not fixed.
+So the second export is the accurate one. The label stays taken in both, and only the warning in the reply to a retry differs. It is [fixed](bugs/transaction-label-notice.md#after-a-swap-of-its-two-tables).
 
 ## What found nothing
 

@@ -166,13 +166,18 @@ public final class LabelLineageResolver {
 
   /**
    * Of a load into several tables, the part that was written to {@code table} itself goes first.
+   * After a swap it also answers for the part of the table that it replaced, which may be gone.
    */
   LabelRowState getPresence(TransactionStatus load, Table table) {
     return TransactionTables.splitByTable(Companions.removeSegmentWrites(load)).stream()
         .sorted(Comparator.comparing(part -> part.getTableId() != table.id()))
         .map(part -> getPresenceOfPart(part, table))
         .filter(presence -> presence != LabelRowState.OTHER_TABLE)
-        .findFirst()
+        .reduce(
+            (first, other) ->
+                first == LabelRowState.PRESENT && other != LabelRowState.PRESENT
+                    ? LabelRowState.POSSIBLY_REMOVED
+                    : first)
         .orElse(LabelRowState.OTHER_TABLE);
   }
 

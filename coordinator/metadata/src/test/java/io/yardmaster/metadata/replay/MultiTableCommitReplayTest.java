@@ -110,6 +110,20 @@ class MultiTableCommitReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void tableThatReplacesATruncatedOneReportsTheRemoval() {
+    markVisible(commit(newCommitOfBothTables("order")).getTxnId(), image.journalIndex());
+    execute(Command.newBuilder().setTruncate(Command.Truncate.newBuilder().setTableId(linesId)), 2);
+
+    execute(
+        Command.newBuilder()
+            .setSwapTables(
+                Command.SwapTables.newBuilder().setTableId(linesId).setOtherTableId(tableId)));
+
+    assertThat(getRowState("order", tableId)).isEqualTo(LabelRowState.POSSIBLY_REMOVED);
+    assertThat(getRowState("order", linesId)).isEqualTo(LabelRowState.REMOVED);
+  }
+
+  @Test
   void labelOfGroupAnswersOnlyForTablesOfItsLoad() {
     Commit.Builder commit = newCommitOfBothTables("line");
     commit.getLabelsBuilder(0).addPartitionIds(getLinesPartition().id());

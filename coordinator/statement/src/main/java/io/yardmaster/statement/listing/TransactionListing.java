@@ -1,5 +1,9 @@
 package io.yardmaster.statement.listing;
 
+import io.yardmaster.metadata.TransactionTables;
+import com.google.common.base.Strings;
+import java.util.stream.Collectors;
+import java.util.List;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
@@ -63,7 +67,7 @@ public final class TransactionListing {
     return new Listing<Row>()
         .addInteger("TransactionId", row -> row.status().getTxnId())
         .addText("Label", Row::label)
-        .addText("TableName", this::getTableName)
+        .addText("TableName", this::formatTableNames)
         .addText("TransactionStatus", row -> row.status().getState())
         .addText("CommitTime", row -> Formats.formatTime(row.status().getTimeMillis(), context))
         .addText("Reason", row -> row.status().getAbortReason())
@@ -124,14 +128,14 @@ public final class TransactionListing {
   }
 
   private boolean isVisible(Row row) {
-    String table = getTableName(row);
+    List<String> tableNames = listTableNames(row);
     return row.status().getDatabaseId() == database.id()
-        && (table == null
+        && (tableNames.isEmpty()
             ? context
                 .getIdentity()
                 .hasPrivilege(
                     context.getImage(), Privilege.LOAD_PRIV, database.name(), Identity.ALL)
-            : context.getIdentity().canSee(context.getImage(), database.name(), table));
+            : tableNames.stream().anyMatch(this::canSeeTable));
   }
 
   /** The Kafka connector skips the offsets of every label that a prefix search returns. */
@@ -139,12 +143,21 @@ public final class TransactionListing {
     return removedLoadFilter.test(row.status());
   }
 
-  private @Nullable String getTableName(Row row) {
-    return context
-        .getImage()
-        .catalog()
-        .findTable(row.status().getTableId())
+  private @Nullable String formatTableNames(Row row) {
+    return Strings.emptyToNull(
+        listTableNames(row).stream().filter(this::canSeeTable).collect(Collectors.joining(",")));
+  }
+
+  private boolean canSeeTable(String tableName) {
+    return context.getIdentity().canSee(context.getImage(), database.name(), tableName);
+  }
+
+  /** Omits the dropped tables. */
+  private List<String> listTableNames(Row row) {
+    return TransactionTables.listIds(row.status()).stream()
+        .flatMap(tableId -> context.getImage().catalog().findTable(tableId).stream())
         .map(Table::name)
-        .orElse(null);
+        .sorted()
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.sql;
 
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +95,17 @@ class ExplicitTransactionTest {
     beginOrder("BEGIN WITH LABEL first", 1);
 
     assertThatThrownBy(() -> execute("COMMIT")).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void showTransactionNamesEachRemainingTable() throws SQLException {
+    String listing = "SHOW TRANSACTION WHERE label = 'first'";
+    beginOrder("BEGIN WITH LABEL first", 1);
+    execute("COMMIT");
+
+    assertThat(executeSql(reader, listing)).singleElement(STRING).contains("|first|items,orders|");
+    execute("DROP TABLE orders");
+    assertThat(executeSql(reader, listing)).singleElement(STRING).contains("|first|items|");
   }
 
   @Test
