@@ -146,7 +146,15 @@ Read by a model that wrote neither change.
 
 ## The differential test of rewrites
 
-It requires two rewrites in a fixed number of steps, and failed once because the first was still running at the last step. It now waits for that one at half of the steps. It also commits its open pre-commit before it widens a column, which is [refused](bugs/rewrite-2.md) if that pre-commit is older than a rewrite. And it repeats a `TRUNCATE` once if a switch makes it fail with a conflict. Each of those two had failed one of 30 cases. Its assertions are unchanged. Nobody else has reviewed this.
+It failed in three ways, and was changed for each. A review by a model that had not made those changes found all three less strict than needed.
+
+| Failure | First change | The test now |
+|---|---|---|
+| The first rewrite outlasted all 30 steps, and the test requires two. | It ended that rewrite at step 15, so no later write met it. | It runs all steps. If they saw only one rewrite, 15 more follow its end. |
+| A widening is [refused](bugs/rewrite-2.md) beside a pre-commit from before a rewrite. | It committed before each change to SMALLINT, also the narrowing from INT. | It commits only before the widening from TINYINT. |
+| A switch made a `TRUNCATE` fail. | It repeated the statement. | No retry: [the product is fixed](bugs/truncate-conflict.md). |
+
+The 10 runs after that, of five cases each, all passed on a machine with a load average of about 60.
 
 ## The coverage of the cache's differential test
 

@@ -28,5 +28,25 @@ Another independent tester (a model) found both before the release. With one loa
 | A load while `CREATE TABLE AS SELECT` created the copy's replicas | The query read the statement's snapshot, but its load named the later image that had the new table. | The load names the statement's snapshot. | `ConcurrentStatementTest` |
 | `REPLACE PARTITION`, the end of an `INSERT OVERWRITE`, or `RECOVER PARTITION` after the copy | The partition's last load had become visible before the copy, although no query could read it yet. | Installing or recovering a partition sets its last load index. | `replacement.test` |
 
-- **Remains.** A copy that stored no row counts as no copy. A copy through a third table, or one that is overwritten from itself, counts from its last stage.
-  `TRUNCATE` and `DROP PARTITION` after the copy are not detected; the swap returns those rows.
+## The sources of a copy
+
+Reading the check showed three more losses, and `table-swap.test` reproduced each. It failed before the fix.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A copy that stored no row | It writes no partition, so nothing had its index. | The table keeps the sources of such copies until it is truncated. |
+| A copy through a third table, or one that is overwritten from itself | Only the last stage had an index. | A load journals, for each table that its plan scans, the index of its snapshot, and inherits that table's own sources (`CopySources`). |
+| `TRUNCATE`, `DROP PARTITION` or an empty overwrite after the copy | Only live partitions were compared. The swap returned the removed rows. | The check also reads the recycle bin, and the index of the last purge. |
+
+| How to keep the sources | Verdict |
+|---|---|
+| One inherited index for each table, without ids | A live table that was once a copy would make each later copy look as old as itself. |
+| A command before or after the load | Before, a failed copy blocks the swap. After, a crash loses the record. |
+| By table | An overwrite or `RECOVER PARTITION` would need rules of its own. |
+| **By partition, in the commit** | Chosen. Loads without a query have no such field. |
+
+The check also refused catch-up copies that lose nothing. The first idea was to compare each partition with the first load of its counterpart. That loses a row in a copy
+by chunks: the first chunk has no row for a partition, a load adds one in that chunk's range, and the second chunk is the first to write the partition.
+So a counterpart counts by itself only if it was overwritten or truncated after the write, and filled again. An `INSERT` of only the new rows is still refused, since its filter cannot be checked.
+
+- **Remains.** A copy through a file or a client counts from its first load, because no query names its source. A partition that both tables dropped with `FORCE` is refused.

@@ -5,5 +5,20 @@ Found by an independent tester (a model) of [the changes without a rewrite](../l
 - **Cause.** A view stores its text. With `CREATE VIEW v (x, y, z) AS SELECT * FROM t`, `y` became another column after `ALTER TABLE t ORDER BY (...)`.
 - **Fix.** `ColumnOrderCheck` refuses a new order while a view names the table and has a `*`. It reads tokens, so it also refuses some harmless cases.
 - **Rejected.** Expanding `*` at `CREATE VIEW`: the manual promises that it follows added columns, and stored views would keep the defect.
-- **Remains.** As in earlier releases, dropping one column and adding another shifts such names, and so does a swap with a table of another order.
 - **Test.** `tables.test` failed before the fix.
+
+## Other changes that shift the positions
+
+Dropping one column and adding another did the same, as in earlier releases, and so did a swap or a rename that gave the name to a table of another order.
+Besides a view's column list, it affected those of derived tables and common table expressions, set operations, and ordinals.
+
+| Option | Verdict |
+|---|---|
+| Refuse the DDL, as for a new order | It would refuse `DROP COLUMN` beside any `SELECT *`, and miss a table that is dropped and created again. Kept only for views that have a column list and no pairs. |
+| Store the query's column names, and select by name | Gives an answer instead of an error, but covers only the outermost list. |
+| Store each expansion of `*` | A `UNION` would no longer follow a column that both tables gain. |
+| **Store the pairs of names that are matched by position** | Chosen (`PositionalColumns`). A query fails at any other pair, whichever DDL caused it. Equal names in a set operation need no pair, and a column's former names count. |
+
+- **Remains.** A view from below level 4 has no pairs, so only its own column list is protected, and only against `DROP COLUMN` and a swap.
+  A pair has no table name, so two joined columns of one name are not told apart. A column that is renamed below a set operation or in an inner view's list fails the view, although it has not moved.
+- **Test.** `view-positions.test` failed before the fix. `ColumnOrderCheckTest` was written with it.
