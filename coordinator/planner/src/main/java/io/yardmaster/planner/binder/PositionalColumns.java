@@ -53,7 +53,7 @@ final class PositionalColumns {
     if (isEnabled() && columnNames.size() == relation.fields().size()) {
       for (int index = 0; index < columnNames.size(); index++) {
         Field field = relation.fields().get(index);
-        if (isFromStar(field)) {
+        if (needsPair(field)) {
           matchNames(List.of(normalizeName(columnNames.get(index))), listNames(field), index + 1);
         }
       }
@@ -65,7 +65,7 @@ final class PositionalColumns {
     for (int index = 0; isEnabled() && index < first.fields().size(); index++) {
       Field firstField = first.fields().get(index);
       Field otherField = other.fields().get(index);
-      if ((isFromStar(firstField) || isFromStar(otherField))
+      if ((needsPair(firstField) || needsPair(otherField))
           && (checkedViewName == null
               ? !firstField.name().equalsIgnoreCase(otherField.name())
               : Collections.disjoint(listNames(firstField), listNames(otherField)))) {
@@ -76,7 +76,7 @@ final class PositionalColumns {
 
   void matchOrdinal(int ordinal, SelectList.Item item) {
     Field field = item.source();
-    if (isEnabled() && field != null && isFromStar(field)) {
+    if (isEnabled() && field != null && needsPair(field)) {
       matchNames(List.of(Integer.toString(ordinal)), listNames(field), ordinal);
     }
   }
@@ -99,8 +99,9 @@ final class PositionalColumns {
     return this != UNCHECKED;
   }
 
-  private boolean isFromStar(Field field) {
-    return starNames.contains(normalizeName(field.name()));
+  /** A collector stores every pair, because a {@code *} can later gain any name. */
+  private boolean needsPair(Field field) {
+    return checkedViewName == null || starNames.contains(normalizeName(field.name()));
   }
 
   /** Returns the name of {@code field}, then those that it had before RENAME COLUMN. */

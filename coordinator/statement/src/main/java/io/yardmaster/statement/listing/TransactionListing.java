@@ -1,17 +1,15 @@
 package io.yardmaster.statement.listing;
 
-import io.yardmaster.metadata.TransactionTables;
-import com.google.common.base.Strings;
-import java.util.stream.Collectors;
-import java.util.List;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TransactionTables;
 import io.yardmaster.metadata.history.LabelLineageResolver;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -27,7 +25,9 @@ import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.yardmaster.acceptance.sql;
 
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import java.sql.Connection;
