@@ -186,6 +186,7 @@ public final class Admission {
               "concurrency",
               Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
               registry);
+      case OWNED_QUERIES -> new Budget(name, "concurrency", OwnedQueryLimiter.MAX_LIMIT, registry);
       case MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
@@ -213,7 +214,8 @@ public final class Admission {
               "query_small_",
               settings.get(AdmissionSettings.SMALL_MAX_QUEUE_DELAY),
               settings.get(AdmissionSettings.SMALL_QUEUE_TIMEOUT));
-      case CPU_INTENSIVE_QUERIES,
+      case OWNED_QUERIES,
+          CPU_INTENSIVE_QUERIES,
           LARGE_QUERIES,
           EXPORTS,
           CACHE_BUILDS,

@@ -24,12 +24,12 @@ public final class OwnedQueryLimiter {
   private static final int MAX_SHAPE_COUNT = 10_000;
 
   /** Above this scheduling delay, queries take the CPU time that loads are waiting for. */
-  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
 
   /** A query that takes longer mostly waits for a build or a node, and must not block hits. */
-  static final Duration MAX_HOLD_DURATION = Duration.ofMillis(250);
+  static final Duration MAX_HOLD_DURATION = Duration.ofMillis(100);
 
   private final EventLoop clock;
   private final LongSupplier schedulingDelayNanos;
@@ -37,21 +37,19 @@ public final class OwnedQueryLimiter {
   private final AdmissionQueue queue;
   private final LoadingCache<Long, AdmissionQueue> queuesByShape;
 
-  /** Call once: the limiter registers its metrics. */
+  /** Only one limiter may adapt the queue of {@code admission}. */
   public OwnedQueryLimiter(
+      Admission admission,
       Settings settings,
       MeterRegistry registry,
-      EventLoop clock,
       LongSupplier schedulingDelayNanos,
       int coreCount) {
-    this.clock = clock;
+    clock = admission.getClock();
     this.schedulingDelayNanos = schedulingDelayNanos;
     minLimit = Math.min(MAX_LIMIT, 2 * coreCount);
     // The queries of a shape wait for its first build, which takes as long as a large query.
-    AdmissionQueue.Limits limits = Admission.readLimits(ResourceGroup.LARGE_QUERIES, settings);
-    queue =
-        new AdmissionQueue(
-            new Budget("owned_queries", "concurrency", MAX_LIMIT, registry), limits, clock);
+    AdmissionQueue.Limits limits = Admission.readLimits(ResourceGroup.OWNED_QUERIES, settings);
+    queue = admission.getQueue(ResourceGroup.OWNED_QUERIES);
     queuesByShape =
         CacheBuilder.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)

@@ -2,6 +2,8 @@ package io.yardmaster.admission;
 
 /** The kinds of work that queue separately, so that none waits behind another kind. */
 public enum ResourceGroup {
+  /** Cached queries at their start on their owner. {@link OwnedQueryLimiter} adapts the permits. */
+  OWNED_QUERIES,
   /** Queries that compute for long on the coordinator, and have no permit for their scans. */
   CPU_INTENSIVE_QUERIES,
   /** Queries that are not large, but would delay loads and small queries if many ran at once. */

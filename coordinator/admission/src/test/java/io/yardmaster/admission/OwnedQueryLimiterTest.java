@@ -19,7 +19,7 @@ class OwnedQueryLimiterTest {
   private Duration schedulingDelay = Duration.ZERO;
   private final OwnedQueryLimiter limiter =
       new OwnedQueryLimiter(
-          settings, new SimpleMeterRegistry(), clock, () -> schedulingDelay.toNanos(), CORE_COUNT);
+          admission, settings, new SimpleMeterRegistry(), () -> schedulingDelay.toNanos(), CORE_COUNT);
 
   @Test
   void limitsEachShapeByItself() {

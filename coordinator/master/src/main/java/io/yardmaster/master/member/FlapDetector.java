@@ -29,7 +29,7 @@ final class FlapDetector {
 
   /**
    * Records that a healthy coordinator has failed a probe, and returns whether that suspends it. At
-   * most a third of {@code memberCount} are suspended, because overload makes all of them flap.
+   * most a sixth of {@code memberCount}, or one, are suspended, because overload makes all of them flap.
    */
   boolean recordFailure(String reporterAddress, String address, int memberCount, long nanoTime) {
     failures.removeIf(failure -> nanoTime - failure.nanoTime() > WINDOW.toNanos());
@@ -46,7 +46,7 @@ final class FlapDetector {
     if (reporters.stream().filter(reporterAddress::equals).count() < MIN_FAILURES_OF_ONE_PEER
         || reporters.stream().distinct().count() < MIN_PEER_COUNT
         || 2 * countUnrelatedFailures(address, nanoTime) >= reporters.size()
-        || suspensionEndNanosByAddress.size() >= Math.max(1, memberCount / 3)) {
+        || suspensionEndNanosByAddress.size() >= Math.max(1, memberCount / 6)) {
       return false;
     }
     suspensionEndNanosByAddress.put(address, nanoTime + SUSPENSION.toNanos());

@@ -39,7 +39,7 @@ class FlapDetectorTest {
   }
 
   @Test
-  void suspendsAtMostOneThird() {
+  void suspendsAtMostOneSixth() {
     recordFailures("first", /* second= */ 0, "a", "b", "a");
     recordFailures("second", /* second= */ 0, "a", "b", "a");
     recordFailures("third", /* second= */ 0, "a", "b", "a");
@@ -52,7 +52,7 @@ class FlapDetectorTest {
     for (String reporter : reporters) {
       var _ =
           detector.recordFailure(
-              reporter, address, /* memberCount= */ 6, TimeUnit.SECONDS.toNanos(second));
+              reporter, address, /* memberCount= */ 12, TimeUnit.SECONDS.toNanos(second));
     }
   }
 

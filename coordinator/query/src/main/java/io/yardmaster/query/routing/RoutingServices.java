@@ -40,9 +40,9 @@ final class RoutingServices {
             cluster,
             admission,
             new OwnedQueryLimiter(
+                admission,
                 cluster.settings(),
                 cluster.meterRegistry(),
-                admission.getClock(),
                 delayMeter::getDelayNanos,
                 Runtime.getRuntime().availableProcessors()),
             localExecutor);

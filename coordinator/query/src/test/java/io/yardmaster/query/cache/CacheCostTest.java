@@ -37,6 +37,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.yardmaster.admission.AdmissionQueue;
 import org.junit.jupiter.api.Test;
 
 /** One partition of eight tablets, whose nodes report the cost that each test sets. */
@@ -145,6 +148,25 @@ class CacheCostTest {
     assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
         .as("50 scans of 0.2 s on 2 cores, after a lag of 1 s and with the credit of 1 s")
         .isCloseTo(Duration.ofSeconds(5), Duration.ofMillis(500));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OWNED_QUERIES", "CPU_INTENSIVE_QUERIES"})
+  void doesNotBypassALaggingEntryWhileQueriesWaitForCpuTime(ResourceGroup group) {
+    buildPanel();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.STALLED);
+    warehouse.loadRandomRows(events, 5, random);
+    AdmissionQueue queue = fixture.admission.getQueue(group);
+    CompletableFuture<List<String>> query;
+
+    try (Permit _ = queue.requestPermit("other", queue.getBudget().getLimit());
+        Permit _ = queue.requestPermit("other", 1)) {
+      query = startPanels(1).getFirst();
+      fixture.advanceClock(Duration.ofSeconds(5));
+      assertThat(query).isNotDone();
+    }
+
+    assertThat(fixture.awaitRows(query)).isNotNull();
   }
 
   /** A second gap makes the entry a loss, whose misses would all scan beside its next build. */

@@ -2,6 +2,8 @@ package io.yardmaster.resultcache.store;
 
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.ResourceGroup;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 
 /**
@@ -21,6 +23,17 @@ final class BypassLimiter {
   /** Unused credit accumulates for this long. */
   private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * While queries wait in these, the nodes or this coordinator are saturated. A scan is then no
+   * faster than the entry, and its joins and merges take the CPU time that the entry lacks.
+   */
+  private static final ImmutableList<ResourceGroup> SATURATION_GROUPS =
+      ImmutableList.of(
+          ResourceGroup.OWNED_QUERIES,
+          ResourceGroup.CPU_INTENSIVE_QUERIES,
+          ResourceGroup.MEDIUM_QUERIES,
+          ResourceGroup.LARGE_QUERIES);
+
   private final CacheEnvironment environment;
   private final Admission admission;
   private final CacheMetrics metrics;
@@ -38,7 +51,7 @@ final class BypassLimiter {
   /** Returns whether a query may now send a scan of {@code scanNanos}, and then charges it. */
   synchronized boolean tryAcquire(long scanNanos) {
     long nowNanos = admission.getClock().nanoTime();
-    if (busyUntilNanos - nowNanos > 0 || areScansQueued()) {
+    if (busyUntilNanos - nowNanos > 0 || areQueriesQueued()) {
       metrics.refusedBypasses.increment();
       return false;
     }
@@ -50,9 +63,7 @@ final class BypassLimiter {
     return true;
   }
 
-  /** A scan that has to queue is no faster than the entry. */
-  private boolean areScansQueued() {
-    return admission.getQueue(ResourceGroup.MEDIUM_QUERIES).getWaitingCount() > 0
-        || admission.getQueue(ResourceGroup.LARGE_QUERIES).getWaitingCount() > 0;
+  private boolean areQueriesQueued() {
+    return Iterables.any(SATURATION_GROUPS, group -> admission.getQueue(group).getWaitingCount() > 0);
   }
 }
