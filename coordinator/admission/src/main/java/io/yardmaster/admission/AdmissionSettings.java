@@ -84,6 +84,11 @@ public final class AdmissionSettings {
           "target_publish_latency",
           "20ms",
           "Large scans run on fewer cores of the storage nodes while loads take longer than this from their commit until they are visible.");
+  public static final Setting<Duration> TARGET_SCHEDULING_DELAY =
+      Setting.ofDuration(
+          "target_scheduling_delay",
+          "25ms",
+          "This coordinator starts fewer cached queries while its tasks wait longer than this for a core. 0s turns that off, and it then also keeps its tables however slow it is.");
   public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "query_small_max_queue_delay",
@@ -127,6 +132,7 @@ public final class AdmissionSettings {
           LARGE_CONCURRENCY,
           EXPORT_CONCURRENCY,
           TARGET_PUBLISH_LATENCY,
+          TARGET_SCHEDULING_DELAY,
           SMALL_MAX_QUEUE_DELAY,
           SMALL_QUEUE_TIMEOUT,
           LARGE_MAX_QUEUE_DELAY,

@@ -23,9 +23,6 @@ public final class OwnedQueryLimiter {
   static final int MAX_LIMIT = 1_024;
   private static final int MAX_SHAPE_COUNT = 10_000;
 
-  /** Above this scheduling delay, queries take the CPU time that loads are waiting for. */
-  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(25).toNanos();
-
   private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
 
   /** A query that takes longer mostly waits for a build or a node, and must not block hits. */
@@ -33,6 +30,7 @@ public final class OwnedQueryLimiter {
 
   private final EventLoop clock;
   private final LongSupplier schedulingDelayNanos;
+  private final long targetDelayNanos;
   private final int minLimit;
   private final AdmissionQueue queue;
   private final LoadingCache<Long, AdmissionQueue> queuesByShape;
@@ -46,6 +44,7 @@ public final class OwnedQueryLimiter {
       int coreCount) {
     clock = admission.getClock();
     this.schedulingDelayNanos = schedulingDelayNanos;
+    targetDelayNanos = settings.get(AdmissionSettings.TARGET_SCHEDULING_DELAY).toNanos();
     minLimit = Math.min(MAX_LIMIT, 2 * coreCount);
     // The queries of a shape wait for its first build, which takes as long as a large query.
     AdmissionQueue.Limits limits = Admission.readLimits(ResourceGroup.OWNED_QUERIES, settings);
@@ -64,7 +63,9 @@ public final class OwnedQueryLimiter {
                                 registry),
                             limits,
                             clock)));
-    clock.schedule(ADJUSTMENT_INTERVAL, this::adjustLimit);
+    if (targetDelayNanos > 0) {
+      clock.schedule(ADJUSTMENT_INTERVAL, this::adjustLimit);
+    }
   }
 
   /**
@@ -94,7 +95,7 @@ public final class OwnedQueryLimiter {
     Budget budget = queue.getBudget();
     long limit = budget.getLimit();
     long newLimit =
-        schedulingDelayNanos.getAsLong() > TARGET_DELAY_NANOS
+        schedulingDelayNanos.getAsLong() > targetDelayNanos
             ? Math.min(limit, 2 * budget.getUsedAmount()) * 3 / 4
             : limit + 1 + limit / 8;
     queue.setLimit(Math.clamp(newLimit, minLimit, MAX_LIMIT));

@@ -202,7 +202,9 @@ public final class Coordinator implements AutoCloseable {
             addComponent(new ThreadEventLoop("scheduling-delay")),
             Thread::startVirtualThread,
             registry);
-    cluster.ownership().attachDelayMeter(delayMeter::getDelayNanos);
+    if (settings.get(AdmissionSettings.TARGET_SCHEDULING_DELAY).isPositive()) {
+      cluster.ownership().attachDelayMeter(delayMeter::getDelayNanos);
+    }
     serveClients(cluster, transport, delayMeter, nodeCalls);
   }
 

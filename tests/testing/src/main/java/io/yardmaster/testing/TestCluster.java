@@ -68,9 +68,9 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
-    /** Keeps a slow advance of a cache entry, as on a busy machine, from making its query scan. */
+    /** Keeps the delays of a busy machine from making a query scan, queue or change its owner. */
     public Builder disableCacheLagLimit() {
-      return putCoordinatorSetting("query_result_cache_max_lag", "10m");
+      return putCoordinatorSetting("query_result_cache_max_lag", "10m").putCoordinatorSetting("target_scheduling_delay", "0s");
     }
 
     public Builder putNodeSetting(String name, String value) {

@@ -30,6 +30,7 @@ class OwnerRestartTest {
         TestCluster.builder()
             .setNodeCount(1)
             .putCoordinatorSetting(RoutingQueryExecutor.MIN_ROW_COUNT.name(), "0")
+            .putCoordinatorSetting("target_scheduling_delay", "0s")
             .start()) {
       LocalCluster cluster = testCluster.getCluster();
       CoordinatorClient client = testCluster.getClient(0);
