@@ -47,6 +47,6 @@ counts, and **none is measured**:
 ## Not done
 
 - The bound is a rate of estimated node time, with a constant for the nodes' size. It does not measure their idle cores.
-- Waiting queries retain deltas and states that no budget counts.
+- Waiting queries retain deltas and states that no budget counts. Owners now [limit their number](slow-coordinators.md).
 - A view whose rebuild is deferred after repeated losses still scans without a bound, until its misses have cost up to 16 builds.
 - The second owner has no key index. After the first one's death it seeks, and its fill then delays the table's deltas.

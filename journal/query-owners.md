@@ -88,7 +88,7 @@ No test compares answers across a move by the balancer; the benchmark's checker 
 
 ## Not done
 
-- A former owner keeps advancing an entry until its account or its idle time ends that.
+- A former owner keeps advancing its entries while it owns another query group of their table. [Weights and limits](slow-coordinators.md) came later.
 - Keyed views are not copied to a new owner, but those of a table [now have one query group](dashboard-cpu.md#one-query-group-for-keyed-views).
 - The cost of advances in the background is assumed to be 0.3 of the table's writes. Memory is not balanced at all.
 - All deltas of a table have one owner.

@@ -19,7 +19,11 @@ class OwnedQueryLimiterTest {
   private Duration schedulingDelay = Duration.ZERO;
   private final OwnedQueryLimiter limiter =
       new OwnedQueryLimiter(
-          admission, settings, new SimpleMeterRegistry(), () -> schedulingDelay.toNanos(), CORE_COUNT);
+          admission,
+          settings,
+          new SimpleMeterRegistry(),
+          () -> schedulingDelay.toNanos(),
+          CORE_COUNT);
 
   @Test
   void limitsEachShapeByItself() {

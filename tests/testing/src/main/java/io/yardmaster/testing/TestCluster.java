@@ -70,7 +70,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** Keeps the delays of a busy machine from making a query scan, queue or change its owner. */
     public Builder disableCacheLagLimit() {
-      return putCoordinatorSetting("query_result_cache_max_lag", "10m").putCoordinatorSetting("target_scheduling_delay", "0s");
+      return putCoordinatorSetting("query_result_cache_max_lag", "10m")
+          .putCoordinatorSetting("target_scheduling_delay", "0s");
     }
 
     public Builder putNodeSetting(String name, String value) {

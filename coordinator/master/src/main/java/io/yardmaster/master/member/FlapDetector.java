@@ -29,7 +29,8 @@ final class FlapDetector {
 
   /**
    * Records that a healthy coordinator has failed a probe, and returns whether that suspends it. At
-   * most a sixth of {@code memberCount}, or one, are suspended, because overload makes all of them flap.
+   * most a sixth of {@code memberCount}, or one, are suspended, because overload makes all of them
+   * flap.
    */
   boolean recordFailure(String reporterAddress, String address, int memberCount, long nanoTime) {
     failures.removeIf(failure -> nanoTime - failure.nanoTime() > WINDOW.toNanos());

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.AdmissionQueue;
 import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.admission.Permit;
 import io.yardmaster.admission.RequestControl;
@@ -37,10 +38,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import io.yardmaster.admission.AdmissionQueue;
-import org.junit.jupiter.api.Test;
 
 /** One partition of eight tablets, whose nodes report the cost that each test sets. */
 class CacheCostTest {

@@ -1,9 +1,9 @@
 package io.yardmaster.resultcache.store;
 
-import io.yardmaster.admission.Admission;
-import io.yardmaster.admission.ResourceGroup;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.ResourceGroup;
 import java.time.Duration;
 
 /**
@@ -64,6 +64,7 @@ final class BypassLimiter {
   }
 
   private boolean areQueriesQueued() {
-    return Iterables.any(SATURATION_GROUPS, group -> admission.getQueue(group).getWaitingCount() > 0);
+    return Iterables.any(
+        SATURATION_GROUPS, group -> admission.getQueue(group).getWaitingCount() > 0);
   }
 }
