@@ -24,7 +24,7 @@ Two runs on 1,008 nodes, before these changes, added three causes:
 | Observation | Change |
 |---|---|
 | Without any client, the master sent 103 MB/s for its tables. Round trips to it took 30 to 135 ms instead of 4 to 10, and every barrier, commit and publish paid that. | The weight 0 |
-| One coordinator stayed at 5% idle for 30 s after it had lost all its tables. Over the window, 26% of its CPU time was the compiler's and 8% the cache's sweeps. A former owner advanced its entries for up to 16 minutes. | It drops them 20 s after their last use. |
+| One coordinator stayed at 5% idle for 25 s after it had lost all its tables. Over the window, 26% of its CPU time was the compiler's and 8% the cache's sweeps. A former owner advanced its entries for up to 16 minutes. | It drops them 20 s after their last use. |
 | One peak suspended three of the twelve for five minutes, for failed probes. Probes to the master kept failing afterwards. | At most a sixth are suspended. |
 
 ## Measurements
@@ -45,9 +45,10 @@ bin/yardmaster benchmark production --scale 0.15 --seed 7 --nodes 4 --preload-ro
 | 200 BI queries a second, and 8 MB/s | Before | 2,667 / 19,255 | 11,272 / infinite | 141 queries and 3 loads failed. |
 | | Weights, and limits from 10 ms for 250 ms | 71 / 669 | 29 / 510 | No weight fell; at most 32 queries waited on an owner. |
 | | Limits from 25 ms for 100 ms, and no scans while queries wait | 51 / 477 | 17 / 268 | |
-| Four times the loads for 10 s | Weights, and limits from 10 ms for 250 ms | 520 / 6,411 | 17 / 11,322 | Both medians were back 8 s after the peak. |
+| Four times the loads for 10 s | Before | 862 / 14,325 | 29 / 9,451 | Both p99s were under 600 ms again from 18 s after the peak. |
+| | Weights, and limits from 10 ms for 250 ms | 520 / 6,411 | 17 / 11,322 | From 8 s after it. The queries' p99 did not improve, and no weight fell. |
 
-**The collapse under queries was a feedback loop.** Before, the entries lagged for lack of CPU time, and so 2,047 queries scanned instead. Their joins took more of that time, and 59 advances failed.
+**The collapse under queries was a feedback loop.** Before, the entries lagged for lack of CPU time, and so queries sent 2,047 scans instead. Their joins probably took more of that time, and 59 advances failed.
 `BypassLimiter` counted only the nodes' time. With the limits no entry lagged, and no query scanned for that reason. The peak still had 162 such scans, so the limiter now also refuses while queries wait for CPU time.
 
 I had expected waiting queries to fill the heap. In the peak, with 245 queries on one owner, a histogram after a full collection had about 0.4 GB. There is no such histogram from before the change.
@@ -56,6 +57,7 @@ I had expected waiting queries to fill the heap. In the peak, with 245 queries o
 
 - A slow coordinator still parses the bodies and plans the queries of its own clients, and a slow master stays the master.
 - A saturated network link causes no scheduling delay, and so lowers no weight.
+- Sixteen queries that wait for a build also delay the hits of their shape. If a first build takes over 30 s, further queries of that shape are refused; before, they waited.
 - Queries without an owner pass no such limit, and loads that saturate a coordinator by themselves still wait for seconds.
 - What waiting queries retain is bounded by their number, and is in no budget of bytes.
 - A view whose rebuild is deferred still scans without a bound. Building it when the limiter refuses its scan would also maintain views that are a true loss.
