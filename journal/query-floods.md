@@ -86,3 +86,27 @@ rows, over half of it in repeated hashing and sorting.
 - After 4 s, queries scan beside a first build, within the [limit on such scans](cache-overload.md).
 
 These three were not timed apart.
+
+## Results
+
+With all these changes, at a third of the scale on 12 cores of a **shared** machine: 20,000 rows, 38 panels and 100 selective queries a second, after a warm-up of 40 s. One run each; p50 / p99 in ms.
+
+| 80 queries a second with the filter | Loads | Panels | Selective queries | Costly queries answered a second | Idle CPU | Pacer's target |
+|---|---|---|---|---|---|---|
+| None | 45 / 613 | 5 / 16 | 6 / 19 | | | 20 |
+| `audit_code % N < N` | 161 / 666 | 15 / 73 | 16 / 80 | 31 | 16% | 20 |
+| Two ranges | 175 / 801 | 17 / 86 | 20 / 150 | 35 | 8% | 31 |
+
+**So G25 holds at this size, at 2.3 to 2.6 times the answered rate. The full size was not run again after the pacer's change,** nor were the two other filters. The capacity without other traffic was not measured.
+The loads' p99 is mostly the phase `clusterBacklog`, also without a flood, so it is a weak test. The two ranges exclude negative codes, which the checker does not model, so their answers were not verified.
+
+Cold starts of `bi`, with a warm-up of only 15 s:
+
+| Build and size | BI queries | Substring searches | Failed |
+|---|---|---|---|
+| Before the changes to the pacer and to first builds; 28 million rows on an idle 32-core VM | p99 of 9 to 12 s in the first 10 s of the window | 11,354 / 20,987 | No refusal, but 78 queries were open 3 s after the window |
+| After them; a third of the scale | p99 of 7,059, 432, 78 and 63 in each 5 s | 44 / 1,347 | None |
+
+These differ in size, so they show no gain. **A cold start at full size remains to be shown.**
+
+The five [slowest panels](bi-costs.md#the-32-panels) were profiled once, before the changes to first builds. Both portal panels still scanned at refresh 14, and the other three had no single hot spot that was cheap to remove. None was tuned.
