@@ -8,7 +8,7 @@ standaloneIndex: indexDefinition EOF;
 writeStatement
   : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
   | createViewStatement | alterTableStatement | accountStatement | clusterStatement | jobStatement
-  | indexStatement | routineLoadStatement | cancelAlterStatement
+  | indexStatement | routineLoadStatement | cancelAlterStatement | settingStatement
   ;
 
 readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
@@ -19,7 +19,8 @@ unsupportedStatement
   | 'LOAD' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
   | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNINSTALL' | 'UNSET' | 'INSERT' 'IGNORE' | 'WARM' 'UP'
   | 'SET' 'PROPERTY' | 'SHOW' 'ALL'? 'CREATE' 'ROUTINE' 'LOAD'
-  | 'ADMIN' ('CANCEL' | 'CLEAN' | 'COMPACT' | 'COPY' | 'DIAGNOSE' | 'REBALANCE' | 'SET' | 'CHECK' 'TABLET')
+  | 'ADMIN' ('CANCEL' | 'CLEAN' | 'COMPACT' | 'COPY' | 'DIAGNOSE' | 'REBALANCE' | 'CHECK' 'TABLET')
+  | 'ADMIN' 'SET' ('REPLICA' | 'TABLE' | 'PARTITION')
   | ('CREATE' | 'DROP' | 'ALTER')
     ('ALIAS' | 'AGGREGATE' | 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'GLOBAL' | 'PROCEDURE' | 'TEMPORARY' | 'TRIGGER')
   | ('CREATE' | 'DROP' | 'ALTER' | 'CANCEL' | 'CLEAN' | 'ADMIN'? 'SHOW' 'CREATE'?) unsupportedObject
@@ -30,7 +31,7 @@ unsupportedObject
   | 'PROC' | 'PROPERTY' | 'REPOSITORY' | 'REPOSITORIES' | 'RESOURCE' | 'RESOURCES' | 'RESTORE' | 'SNAPSHOT'
   | 'SQL_BLOCK_RULE' | 'TRASH' | 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'SYNC' 'JOB'
   | ('ROW' | 'STORAGE') 'POLICY' | 'STORAGE' ('VAULT' | 'VAULTS') | 'WORKLOAD' ('GROUP' | 'GROUPS' | 'POLICY')
-  | ('TABLE' | 'COLUMN' | 'QUERY')? 'STATS' | ('FRONTEND' | 'BACKEND') 'CONFIG' | 'DATA' 'SKEW'
+  | ('TABLE' | 'COLUMN' | 'QUERY')? 'STATS' | 'BACKEND' 'CONFIG' | 'DATA' 'SKEW'
   | 'ALTER' 'TABLE' ('ROLLUP' | 'MATERIALIZED' 'VIEW')
   ;
 
@@ -309,6 +310,12 @@ clusterStatement
   | 'ADMIN' 'DISCARD' 'LOST' 'ROWS' 'OF' 'TRANSACTION' INTEGER_LITERAL           #discardLostRows
   ;
 
+settingStatement
+  : 'ADMIN' 'SET' ('FRONTEND' | 'ALL' 'FRONTENDS') 'CONFIG' propertyList 'ALL'?  #setSettings
+  | 'ADMIN' 'RESET' 'FRONTEND' 'CONFIG' ('(' stringList ')' | 'ALL')             #resetSettings
+  | 'UNSET' 'GLOBAL' 'VARIABLE' (identifier | 'ALL')                             #resetGlobalVariables
+  ;
+
 nodeSelection: kind=('BACKEND' | 'RACK' | 'ZONE') stringList;
 
 // The second alternative takes the forms of Doris's scheduled jobs, so that the error can name this one.
@@ -344,6 +351,7 @@ catalogListing
 clusterListing
   : 'BACKENDS'                                                                   #showNodes
   | 'FRONTENDS'                                                                  #showCoordinators
+  | 'FRONTEND' 'CONFIG'                                                          #showSettings
   | 'STOP' 'SAFETY' 'FOR' nodeSelection                                          #showStopSafety
   | 'JOBS'                                                                       #showJobs
   | temporary='TEMPORARY'? 'PARTITIONS' 'FROM' qualifiedName                     #showPartitions

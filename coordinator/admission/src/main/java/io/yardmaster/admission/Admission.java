@@ -1,5 +1,8 @@
 package io.yardmaster.admission;
 
+import com.google.common.collect.Maps;
+import java.util.function.Supplier;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,10 +77,10 @@ public final class Admission {
     for (ResourceGroup group : ResourceGroup.values()) {
       queues.put(
           group,
-          new AdmissionQueue(createBudget(group, settings), readLimits(group, settings), clock));
+          new AdmissionQueue(createBudget(group, settings), followLimits(group, settings), clock));
     }
     int concurrency = settings.get(AdmissionSettings.SMALL_CONCURRENCY);
-    AdmissionQueue.Limits nodeLimits = readLimits(ResourceGroup.MEDIUM_QUERIES, settings);
+    Supplier<AdmissionQueue.Limits> nodeLimits = followLimits(ResourceGroup.MEDIUM_QUERIES, settings);
     this.pointQueues = new NodeQueues("point_queries", concurrency, nodeLimits, clock, registry);
     this.smallQueues =
         new NodeQueues(
@@ -94,6 +97,7 @@ public final class Admission {
             smallQueues,
             settings.get(AdmissionSettings.TARGET_PUBLISH_LATENCY),
             clock);
+    settings.getOverrides().addListener(() -> clock.execute(() -> applyLiveSettings(settings)));
   }
 
   public Budget getMemory(MemoryShare share) {
@@ -139,7 +143,7 @@ public final class Admission {
   public NodeQueues createNodeQueues(
       String name, long limitPerNode, Settings settings, MeterRegistry registry) {
     return new NodeQueues(
-        name, limitPerNode, readLimits(ResourceGroup.LARGE_QUERIES, settings), clock, registry);
+        name, limitPerNode, followLimits(ResourceGroup.LARGE_QUERIES, settings), clock, registry);
   }
 
   public ScanConcurrencyLimiter getScanConcurrencyLimiter() {
@@ -168,6 +172,17 @@ public final class Admission {
 
   CpuRateLimiter getCpuRateLimiter() {
     return cpuRateLimiter;
+  }
+
+  /** Runs on the clock's thread. Running work keeps its permits. */
+  private void applyLiveSettings(Settings settings) {
+    int concurrency = settings.get(AdmissionSettings.SMALL_CONCURRENCY);
+    getQueue(ResourceGroup.MEDIUM_QUERIES).setLimit(concurrency);
+    getQueue(ResourceGroup.LARGE_QUERIES).setLimit(settings.get(AdmissionSettings.LARGE_CONCURRENCY));
+    getQueue(ResourceGroup.EXPORTS).setLimit(settings.get(AdmissionSettings.EXPORT_CONCURRENCY));
+    pointQueues.setLimitPerNode(concurrency);
+    scanConcurrencyLimiter.setMaxLimitPerNode(
+        Math.ceilDiv(concurrency, POINT_PERMITS_PER_SMALL_PERMIT));
   }
 
   private ConnectionLimiter createConnectionLimiter(String name, int maxCount) {
@@ -205,7 +220,12 @@ public final class Admission {
     };
   }
 
-  static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
+  /** The result is cheap to call, and follows the live settings. */
+  static Supplier<AdmissionQueue.Limits> followLimits(ResourceGroup group, Settings settings) {
+    return settings.getOverrides().deriveValue(() -> readLimits(group, settings));
+  }
+
+  private static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
     int maxLength = settings.get(AdmissionSettings.MAX_QUEUE_LENGTH);
     return switch (group) {
       case MEDIUM_QUERIES ->

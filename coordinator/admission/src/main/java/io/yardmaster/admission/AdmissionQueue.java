@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -57,7 +58,7 @@ public final class AdmissionQueue {
   }
 
   private final Budget budget;
-  private final Limits limits;
+  private final Supplier<Limits> limits;
   private final EventLoop clock;
   private final Timer delayTimer;
 
@@ -67,7 +68,7 @@ public final class AdmissionQueue {
   private int waitingCount;
   private boolean isPollScheduled;
 
-  AdmissionQueue(Budget budget, Limits limits, EventLoop clock) {
+  AdmissionQueue(Budget budget, Supplier<Limits> limits, EventLoop clock) {
     this.budget = budget;
     this.limits = limits;
     this.clock = clock;
@@ -95,12 +96,12 @@ public final class AdmissionQueue {
       return permit;
     }
     checkQueueDelay(permit, remainingNanos);
-    if (waitingCount >= limits.maxLength()) {
+    if (waitingCount >= limits.get().maxLength()) {
       evictPermitFor(user);
     }
     waitingByUser.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(permit);
     waitingCount++;
-    permit.expiry = clock.schedule(limits.timeout(), () -> expirePermit(permit));
+    permit.expiry = clock.schedule(limits.get().timeout(), () -> expirePermit(permit));
     schedulePoll();
     return permit;
   }
@@ -197,7 +198,7 @@ public final class AdmissionQueue {
 
   private boolean isGuaranteed(Permit permit) {
     return permit.amount
-        <= limits.guaranteedAmount() - heldAmountByUser.getOrDefault(permit.user, 0L);
+        <= limits.get().guaranteedAmount() - heldAmountByUser.getOrDefault(permit.user, 0L);
   }
 
   private void schedulePoll() {
@@ -229,11 +230,11 @@ public final class AdmissionQueue {
                   TimeUnit.NANOSECONDS.toMillis(delayNanos),
                   TimeUnit.NANOSECONDS.toMillis(remainingNanos)));
     }
-    if (delayNanos > limits.maxDelay().toNanos()) {
+    if (delayNanos > limits.get().maxDelay().toNanos()) {
       throw budget.reject(
           Reason.QUEUE_DELAY,
           "a request of user=%s has waited longer than %smax_queue_delay=%dms"
-              .formatted(permit.user, limits.settingPrefix(), limits.maxDelay().toMillis()));
+              .formatted(permit.user, limits.get().settingPrefix(), limits.get().maxDelay().toMillis()));
     }
   }
 
@@ -245,7 +246,7 @@ public final class AdmissionQueue {
         budget.reject(
             Reason.QUEUE_FULL,
             "%s=%d requests are waiting"
-                .formatted(AdmissionSettings.MAX_QUEUE_LENGTH.name(), limits.maxLength()));
+                .formatted(AdmissionSettings.MAX_QUEUE_LENGTH.name(), limits.get().maxLength()));
     Deque<Permit> ownBacklog = waitingByUser.get(user);
     int ownLength = ownBacklog == null ? 1 : ownBacklog.size() + 1;
     Permit evicted =
@@ -266,7 +267,7 @@ public final class AdmissionQueue {
               budget.reject(
                   Reason.QUEUE_TIMEOUT,
                   "the request has waited for %squeue_timeout=%dms"
-                      .formatted(limits.settingPrefix(), limits.timeout().toMillis())));
+                      .formatted(limits.get().settingPrefix(), limits.get().timeout().toMillis())));
       grantWaitingPermits();
     }
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.function.ToLongFunction;
 public final class NodeQueues {
 
   private final String name;
-  private final AdmissionQueue.Limits limits;
+  private final Supplier<AdmissionQueue.Limits> limits;
   private final EventLoop clock;
   private final MeterRegistry registry;
   private final Map<Long, AdmissionQueue> queuesByNodeId = new ConcurrentHashMap<>();
@@ -23,7 +24,7 @@ public final class NodeQueues {
   NodeQueues(
       String name,
       long limitPerNode,
-      AdmissionQueue.Limits limits,
+      Supplier<AdmissionQueue.Limits> limits,
       EventLoop clock,
       MeterRegistry registry) {
     this.name = name;

@@ -33,12 +33,12 @@ public final class ScanConcurrencyLimiter {
 
   private final AdmissionQueue queue;
   private final NodeQueues smallQueues;
-  private final long maxLimitPerNode;
   private final EventLoop clock;
   private final PublishLatencyTarget target;
   private double limit = INITIAL_LIMIT;
   private double limitBeforeDecrease = INITIAL_LIMIT;
   private double limitPerNode;
+  private long maxLimitPerNode;
 
   /** The product of recent changes, at most 1. It ignores local demand, so coordinators agree. */
   private double netDecreaseFactor = 1;
@@ -66,6 +66,13 @@ public final class ScanConcurrencyLimiter {
   /** Reports that a transaction has just become visible, {@code latency} after its commit. */
   public void recordPublish(Duration latency) {
     clock.execute(() -> handlePublish(Math.max(0, latency.toNanos())));
+  }
+
+  /** Must run on the clock's thread. With loads, a higher limit is reached gradually. */
+  void setMaxLimitPerNode(long newLimit) {
+    maxLimitPerNode = newLimit;
+    limitPerNode = Math.min(limitPerNode, (double) newLimit);
+    smallQueues.setLimitPerNode(isIdle ? newLimit : Math.round(limitPerNode));
   }
 
   private void handlePublish(long latencyNanos) {

@@ -65,15 +65,16 @@ final class SettingsCommand implements Runnable {
         This page is the output of `bin/yardmaster settings --format markdown`. The settings of a storage
         node are in section 11 of the [storage protocol](../protocol/SPEC.md).
 
-        | Setting | Default | Description |
-        |---|---|---|
+        | Setting | Default | [Live](operations.md#live-settings) | Description |
+        |---|---|---|---|
         """,
         VALUE_SYNTAX);
     for (Setting<?> setting : Coordinator.SETTINGS) {
       output.printf(
-          "| `%s` | %s | %s |%n",
+          "| `%s` | %s | %s | %s |%n",
           setting.name(),
           setting.defaultText().isEmpty() ? "none" : "`" + setting.defaultText() + "`",
+          setting.isLive() ? "Yes" : "",
           setting.description().replace("|", "\\|"));
     }
   }

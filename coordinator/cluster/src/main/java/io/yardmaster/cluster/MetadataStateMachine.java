@@ -1,5 +1,8 @@
 package io.yardmaster.cluster;
 
+import io.yardmaster.metadata.proto.SettingOverrides;
+import java.util.function.Consumer;
+import java.util.Map;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.consensus.JournalStateMachine;
@@ -45,6 +48,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   }
 
   private final UndoLoggingStore store;
+  private final Consumer<Map<String, String>> settingsListener;
   private final ChangeFeed changes = new ChangeFeed();
   private final CatalogHistory catalogHistory = new CatalogHistory();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -56,6 +60,12 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private long sampledIntervalNumber;
 
   public MetadataStateMachine(KeyValueStore store) {
+    this(store, _ -> {});
+  }
+
+  /** {@code settingsListener} gets the journaled settings before an image that changes them. */
+  public MetadataStateMachine(KeyValueStore store, Consumer<Map<String, String>> settingsListener) {
+    this.settingsListener = settingsListener;
     this.store = new UndoLoggingStore(store);
   }
 
@@ -194,6 +204,10 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private void publishImage(MetadataImage newImage) {
     if (image.featureLevel() == FeatureLevel.LOWEST) {
       maxLevelOneIndex = newImage.journalIndex();
+    }
+    SettingOverrides overrides = newImage.cluster().getSettingOverrides();
+    if (!overrides.equals(image.cluster().getSettingOverrides())) {
+      settingsListener.accept(overrides.getSettingsMap());
     }
     catalogHistory.addImage(newImage);
     image = newImage;

@@ -1,5 +1,7 @@
 package io.yardmaster.common;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -20,9 +22,10 @@ import java.util.regex.Pattern;
  *
  * @param defaultText the default, as it would be written in a configuration file
  * @param parser throws {@link IllegalArgumentException} with the expected form on invalid text
+ * @param liveParser that of a value which is assigned at runtime, or null if a change needs a restart
  */
 public record Setting<T>(
-    String name, String defaultText, String description, Function<String, T> parser) {
+    String name, String defaultText, String description, Function<String, T> parser, @Nullable Function<String, T> liveParser) {
   /** Deadlines are in nanoseconds, of which a long holds 292 years. */
   private static final Duration MAX_DURATION = Duration.ofDays(36_500);
 
@@ -47,6 +50,10 @@ public record Setting<T>(
           1L << 20,
           "gib",
           1L << 30);
+
+  public Setting(String name, String defaultText, String description, Function<String, T> parser) {
+    this(name, defaultText, description, parser, /* liveParser= */ null);
+  }
 
   public static Setting<String> ofString(String name, String defaultText, String description) {
     return new Setting<>(name, defaultText, description, text -> text);
@@ -108,8 +115,49 @@ public record Setting<T>(
 
   /** Throws {@code INVALID_SETTING}, with the name and the expected form, on invalid text. */
   public T parseValue(String text) {
+    return parseText(parser, text);
+  }
+
+  /**
+   * Lets {@code ADMIN SET} change the setting, so every reader must call {@link Settings#get} at
+   * each use. A duration of 0 is refused then, because it would stop a running cluster.
+   */
+  public Setting<T> asLive() {
+    return asLive(value -> !Duration.ZERO.equals(value), "a duration above 0");
+  }
+
+  /** Like {@link #asLive()}, for the values that pass {@code isValid}. */
+  public Setting<T> asLive(Predicate<T> isValid, String expectedForm) {
+    return new Setting<>(
+        name,
+        defaultText,
+        description,
+        parser,
+        text -> {
+          T value = parser.apply(text);
+          checkArgument(isValid.test(value), "expected %s", expectedForm);
+          return value;
+        });
+  }
+
+  public boolean isLive() {
+    return liveParser != null;
+  }
+
+  /** Like {@link #parseValue}, for {@code ADMIN SET}. It also refuses a setting that is not live. */
+  public T parseLiveValue(String text) {
+    if (liveParser == null) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "The setting %s cannot change at runtime. Change it in each configuration file, and restart"
+              .formatted(name));
+    }
+    return parseText(liveParser, text);
+  }
+
+  private T parseText(Function<String, T> textParser, String text) {
     try {
-      return parser.apply(text.strip());
+      return textParser.apply(text.strip());
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_SETTING,

@@ -1,5 +1,7 @@
 package io.yardmaster.common;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,14 +15,24 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Immutable setting values. {@link #get} parses on each call, so read settings at construction. */
+/**
+ * Setting values. Only those of {@linkplain Setting#asLive live} settings change, and {@link #get}
+ * is cheap for them. It parses the others on each call, so read those at construction.
+ */
 public final class Settings {
   public static final Settings DEFAULTS = new Settings(Map.of());
 
   private final ImmutableMap<String, String> values;
+  private final LiveOverrides overrides;
+  private final Map<String, Object> parsedLiveValues = new ConcurrentHashMap<>();
 
   private Settings(Map<String, String> values) {
+    this(values, new LiveOverrides(List.of()));
+  }
+
+  private Settings(Map<String, String> values, LiveOverrides overrides) {
     this.values = ImmutableMap.copyOf(values);
+    this.overrides = overrides;
   }
 
   public static Settings of(Map<String, String> values) {
@@ -42,14 +54,44 @@ public final class Settings {
   public Settings with(Setting<?> setting, String text) {
     Map<String, String> copy = new LinkedHashMap<>(values);
     copy.put(setting.name(), text);
-    return new Settings(copy);
+    return new Settings(copy, overrides);
   }
 
+  /** Returns settings in which {@code newOverrides} take precedence, also after they change. */
+  public Settings withOverrides(LiveOverrides newOverrides) {
+    return new Settings(values, newOverrides);
+  }
+
+  public LiveOverrides getOverrides() {
+    return overrides;
+  }
+
+  /** Returns whether the configuration file has the setting. */
+  public boolean isConfigured(Setting<?> setting) {
+    return values.containsKey(setting.name());
+  }
+
+  @SuppressWarnings("unchecked") // A setting's name determines its type.
   public <T> T get(Setting<T> setting) {
-    return setting.parseValue(getText(setting));
+    if (!setting.isLive()) {
+      return setting.parseValue(getConfiguredText(setting));
+    }
+    Object value = overrides.findValue(setting);
+    if (value == null) {
+      value = parsedLiveValues.get(setting.name());
+    }
+    if (value == null) {
+      value = setting.parseValue(getConfiguredText(setting));
+      parsedLiveValues.put(setting.name(), value);
+    }
+    return (T) value;
   }
 
   public String getText(Setting<?> setting) {
+    return overrides.findText(setting).orElseGet(() -> getConfiguredText(setting));
+  }
+
+  private String getConfiguredText(Setting<?> setting) {
     return values.getOrDefault(setting.name(), setting.defaultText()).strip();
   }
 

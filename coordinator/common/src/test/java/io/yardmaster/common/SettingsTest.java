@@ -40,6 +40,22 @@ class SettingsTest {
   }
 
   @Test
+  void followsOnlyValidOverridesOfLiveSettings() {
+    Setting<Duration> live = TIMEOUT.asLive();
+    LiveOverrides overrides = new LiveOverrides(List.of(live, BUFFER));
+    Settings settings = Settings.DEFAULTS.withOverrides(overrides).with(live, "2s").with(BUFFER, "5");
+
+    overrides.replaceValues(Map.of(live.name(), "7s", BUFFER.name(), "1", "unknown", "1"));
+
+    assertThat(settings.get(live)).isEqualTo(Duration.ofSeconds(7));
+    assertThat(settings.get(BUFFER)).isEqualTo(5);
+
+    overrides.replaceValues(Map.of(live.name(), "soon"));
+
+    assertThat(settings.get(live)).isEqualTo(Duration.ofSeconds(2));
+  }
+
+  @Test
   void limitsDurationToOneHundredYears() {
     assertThat(Settings.DEFAULTS.with(TIMEOUT, "999999d").get(TIMEOUT))
         .isEqualTo(Duration.ofDays(36_500));

@@ -10,7 +10,7 @@ public final class IngestSettings {
       Setting.ofDuration(
           "load_commit_timeout",
           "30s",
-          "Time for writing and committing a load after its last row has arrived.");
+          "Time for writing and committing a load after its last row has arrived.").asLive();
   public static final Setting<Boolean> LOAD_STRICT_MODE =
       Setting.ofBoolean(
           "load_strict_mode",
@@ -20,7 +20,7 @@ public final class IngestSettings {
       Setting.ofDuration(
           "load_publish_timeout",
           "10s",
-          "Time after which a committed load that is not visible gets the reply Publish Timeout.");
+          "Time after which a committed load that is not visible gets the reply Publish Timeout.").asLive();
   public static final Setting<Duration> LOAD_PRECOMMIT_TIMEOUT =
       Setting.ofDuration(
           "load_precommit_timeout",
@@ -41,20 +41,20 @@ public final class IngestSettings {
       Setting.ofDuration(
           "max_load_queue_delay",
           "5s",
-          "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.");
+          "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.").asLive();
 
   public static final Setting<Duration> TRANSACTION_TIMEOUT =
       Setting.ofDuration(
           "transaction_timeout",
           "10m",
-          "Time after its last INSERT at which a transaction that began with BEGIN is rolled back.");
+          "Time after its last INSERT at which a transaction that began with BEGIN is rolled back.").asLive();
 
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
           "max_automatic_partitions",
           2_000,
           1,
-          "Number of partitions in a table beyond which loads create no more.");
+          "Number of partitions in a table beyond which loads create no more.").asLive();
 
   public static final Setting<Long> MAX_DELETE_PREDICATE_BYTES_PER_NODE =
       Setting.ofBytes(

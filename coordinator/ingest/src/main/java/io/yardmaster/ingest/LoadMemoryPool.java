@@ -49,8 +49,7 @@ final class LoadMemoryPool {
   private final SpillSpace spillSpace;
   private final EventLoop loop;
   private final LoadMemoryQueue queue;
-  private final Duration maxQueueDelay;
-  private final Duration commitTimeout;
+  private final Settings settings;
 
   // A table stops before its user does, so that the user's other tables still get memory.
   private final FairShare<Long> tables = new FairShare<>("tableId", /* multipleOfFreeAmount= */ 4);
@@ -61,8 +60,7 @@ final class LoadMemoryPool {
     budget = admission.getMemory(MemoryShare.LOADS);
     spillSpace = admission.getSpillSpace();
     queue = new LoadMemoryQueue(budget, loop);
-    maxQueueDelay = settings.get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
-    commitTimeout = settings.get(IngestSettings.LOAD_COMMIT_TIMEOUT);
+    this.settings = settings;
   }
 
   LoadMemory createMemory(long tableId, String user, int columnCount, boolean twoPhase) {
@@ -134,7 +132,7 @@ final class LoadMemoryPool {
 
   /** {@code isCostlyToRetry} selects the longer of the two timeouts. */
   Duration getWaitTimeout(boolean isCostlyToRetry) {
-    return isCostlyToRetry ? commitTimeout : maxQueueDelay;
+    return settings.get(isCostlyToRetry ? IngestSettings.LOAD_COMMIT_TIMEOUT : IngestSettings.MAX_LOAD_QUEUE_DELAY);
   }
 
   LoadMemoryQueue getQueue() {

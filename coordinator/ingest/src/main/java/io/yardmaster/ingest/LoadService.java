@@ -120,7 +120,7 @@ public final class LoadService {
             memoryPool.getMaxGroupBytes());
     overloadedPartitions =
         new OverloadedPartitions(
-            context, forwarder, cluster.settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY));
+            context, forwarder);
     dispatcher =
         new TranslatingCommitter(
             context,
@@ -132,7 +132,7 @@ public final class LoadService {
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
-            cluster, cluster.settings().get(IngestSettings.MAX_AUTOMATIC_PARTITIONS));
+            cluster);
     explicitCommitter = new ExplicitCommitter(this, context);
   }
 

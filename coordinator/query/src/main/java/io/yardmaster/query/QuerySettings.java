@@ -41,7 +41,7 @@ public final class QuerySettings {
       Setting.ofBoolean(
           "query_hedging_enabled",
           true,
-          "Whether a scan that is much slower than usual is also sent to other replicas.");
+          "Whether a scan that is much slower than usual is also sent to other replicas.").asLive();
   public static final Setting<Integer> LARGE_TABLET_COUNT =
       Setting.ofInt(
           "query_large_tablet_count",

@@ -1,6 +1,7 @@
 package io.yardmaster.server;
 
 import com.google.common.base.Ticker;
+import io.yardmaster.common.LiveOverrides;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -150,7 +151,7 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(Settings settings, UnaryOperator<DeltaSource> deltaDecorator) {
     settings.validate(SETTINGS);
 
-    Coordinator coordinator = new Coordinator(settings, deltaDecorator);
+    Coordinator coordinator = new Coordinator(settings.withOverrides(new LiveOverrides(SETTINGS)), deltaDecorator);
     try {
       coordinator.startComponents();
     } catch (RuntimeException e) {
@@ -185,7 +186,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void startComponents() {
-    MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()));
+    MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()), settings.getOverrides()::replaceValues);
     NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
     NodeCallMeter nodeCalls =
         new NodeCallMeter(

@@ -1,5 +1,6 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.statement.command.SettingStatements;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
@@ -231,6 +232,8 @@ final class StatementDispatcher {
           new RewriteStatements(context).cancelRewrite(cancel);
       case SqlParser.RoutineLoadStatementContext load ->
           new RoutineLoadStatements(context, routineLoads.getEditor()).executeStatement(load);
+      case SqlParser.SettingStatementContext setting ->
+          SettingStatements.executeStatement(setting, context);
       case JobStatementContext job -> JobStatements.executeStatement(job, context);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }

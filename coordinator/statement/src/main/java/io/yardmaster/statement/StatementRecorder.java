@@ -22,8 +22,7 @@ final class StatementRecorder {
   private final QuerySample sample;
   private final Timer queryTimer;
   private final Timer writeTimer;
-  private final Duration slowThreshold;
-  private final boolean auditsQueries;
+  private final Settings settings;
 
   StatementRecorder(
       Settings settings, MeterRegistry registry, Diagnostics diagnostics, QuerySample sample) {
@@ -32,8 +31,7 @@ final class StatementRecorder {
     this.registry = registry;
     this.queryTimer = registry.timer("yardmaster.statement.duration", "kind", "query");
     this.writeTimer = registry.timer("yardmaster.statement.duration", "kind", "write");
-    this.slowThreshold = settings.get(StatementSettings.SLOW_QUERY_THRESHOLD);
-    this.auditsQueries = settings.get(StatementSettings.AUDIT_QUERIES);
+    this.settings = settings;
   }
 
   /** {@code failure} is null on success. */
@@ -49,9 +47,9 @@ final class StatementRecorder {
     } else {
       sample.offerStatement(context, duration);
     }
-    boolean isSlow = duration.compareTo(slowThreshold) >= 0;
+    boolean isSlow = duration.compareTo(settings.get(StatementSettings.SLOW_QUERY_THRESHOLD)) >= 0;
     diagnostics.recordStatement(context, rowCount, failure, isSlow);
-    boolean isAudited = auditsQueries || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
+    boolean isAudited = settings.get(StatementSettings.AUDIT_QUERIES) || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
     // A password cannot be located reliably in text that does not parse. A write has been parsed.
     if ((error == ErrorCode.SYNTAX_ERROR && !context.isWrite()) || !(isSlow || isAudited)) {
       return;

@@ -52,7 +52,6 @@ public final class GroupCommitter implements LoadCommitter {
   private final TransactionContext context;
   private final KeyLookup lookup;
   private final long maxGroupBytes;
-  private final Duration maxQueueDelay;
   private final DistributionSummary groupSizes;
   private final Counter overlappingGroups;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
@@ -64,7 +63,6 @@ public final class GroupCommitter implements LoadCommitter {
     this.maxGroupBytes = maxGroupBytes;
     this.context = context;
     this.lookup = lookup;
-    maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
     groupSizes = context.cluster().meterRegistry().summary("yardmaster.load.group.size");
     overlappingGroups = context.cluster().meterRegistry().counter("yardmaster.load.group.overlaps");
   }
@@ -107,8 +105,8 @@ public final class GroupCommitter implements LoadCommitter {
             .addAll(load.getPartitionIds())
             .addAll(CommitLogWriter.listLogIds(load.label(), context.getImage()))
             .build();
-    if (queue.getQueueDelayNanos(partitionIds, nowNanos) > maxQueueDelay.toNanos()) {
-      throw OverloadedPartitions.createRefusal(maxQueueDelay);
+    if (queue.getQueueDelayNanos(partitionIds, nowNanos) > context.maxQueueDelay().toNanos()) {
+      throw OverloadedPartitions.createRefusal(context.maxQueueDelay());
     }
     CompletableFuture<LoadResult> result = new CompletableFuture<>();
     LabelKey label = load.getLabelKey();

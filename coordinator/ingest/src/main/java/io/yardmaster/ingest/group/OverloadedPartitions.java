@@ -26,16 +26,14 @@ public final class OverloadedPartitions implements LoadCommitter {
 
   private final TransactionContext context;
   private final LoadCommitter delegate;
-  private final Duration retention;
 
   /** At least one partition of each key is overloaded. */
   private final Map<Set<Long>, String> messagesByPartitionIds = new ConcurrentHashMap<>();
 
   public OverloadedPartitions(
-      TransactionContext context, LoadCommitter delegate, Duration maxQueueDelay) {
+      TransactionContext context, LoadCommitter delegate) {
     this.context = context;
     this.delegate = delegate;
-    retention = maxQueueDelay.dividedBy(QUEUE_DELAY_DIVISOR);
   }
 
   static YardmasterException createRefusal(Duration maxQueueDelay) {
@@ -79,7 +77,11 @@ public final class OverloadedPartitions implements LoadCommitter {
               () ->
                   context
                       .loop()
-                      .schedule(retention, () -> messagesByPartitionIds.remove(partitionIds)));
+                      .schedule(getRetention(), () -> messagesByPartitionIds.remove(partitionIds)));
     }
+  }
+
+  private Duration getRetention() {
+    return context.maxQueueDelay().dividedBy(QUEUE_DELAY_DIVISOR);
   }
 }

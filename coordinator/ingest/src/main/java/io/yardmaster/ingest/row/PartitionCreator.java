@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.row;
 
+import io.yardmaster.ingest.IngestSettings;
 import com.google.common.math.LongMath;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
@@ -27,7 +28,7 @@ import java.util.function.Predicate;
  * <p>The partitions of a failed load stay, because other loads may be writing to them. A load that
  * would exceed a limit drops unused partitions instead, oldest first (journal/catalog-limits.md).
  */
-public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
+public record PartitionCreator(ClusterContext cluster) {
   /**
    * Blocks, and returns the table's partitions afterwards.
    *
@@ -78,6 +79,7 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
   }
 
   private void enforcePartitionLimit(Table table, int addedCount, LongSet retainedIds) {
+    int maxPartitionCount = cluster.settings().get(IngestSettings.MAX_AUTOMATIC_PARTITIONS);
     int excessCount = table.partitions().size() + addedCount - maxPartitionCount;
     if (excessCount <= 0) {
       return;

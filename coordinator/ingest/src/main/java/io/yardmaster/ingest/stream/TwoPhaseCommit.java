@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.ingest.transaction.TransactionContext;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.common.ErrorCode;
@@ -21,13 +22,13 @@ public final class TwoPhaseCommit {
   public record Result(boolean success, String message, TransactionState state) {}
 
   private final MasterClient master;
-  private final Duration commitTimeout;
+  private final TransactionContext context;
   private final SecondPhaseCommitter committer;
   private final Timer visibleCommitTimer;
 
   public TwoPhaseCommit(LoadService loads) {
     master = loads.getTransactionContext().cluster().master();
-    commitTimeout = loads.getTransactionContext().commitTimeout();
+    context = loads.getTransactionContext();
     committer = loads.getSecondPhaseCommitter();
     visibleCommitTimer =
         loads
@@ -80,7 +81,7 @@ public final class TwoPhaseCommit {
     return master
         .abort(
             Abort.newBuilder().setTxnId(txnId).setReason("requested by user " + user).build(),
-            commitTimeout)
+            context.commitTimeout())
         .thenApply(TransactionStatus::getState)
         .thenApply(
             state ->

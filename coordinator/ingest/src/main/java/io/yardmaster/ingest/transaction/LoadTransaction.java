@@ -237,7 +237,7 @@ public final class LoadTransaction {
     Duration maxDelay =
         Comparators.min(
             context.getRemainingTime(deadlineNanos),
-            context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY));
+            context.maxQueueDelay());
     VersionDelay delay = context.limiter().admitUngroupedWrite(addedIds, maxDelay);
     Duration remainingDelay = context.getRemainingTime(delay.endNanos());
     CompletableFuture<Void> delayElapsed = new CompletableFuture<>();

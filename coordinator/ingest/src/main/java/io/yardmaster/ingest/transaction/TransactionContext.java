@@ -32,8 +32,6 @@ public record TransactionContext(
     VersionRateLimiter limiter,
     WriteResources writes,
     RewriteLog rewriteLog,
-    Duration commitTimeout,
-    Duration publishTimeout,
     Duration precommitTimeout,
     CommitSink sink) {
 
@@ -50,8 +48,6 @@ public record TransactionContext(
         new VersionRateLimiter(loop, cluster.meterRegistry()),
         new WriteResources(admission),
         new RewriteLog(cluster, admission, loop, workers),
-        cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
-        cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT),
         new CommitSink.Direct(cluster.master()));
   }
@@ -65,10 +61,20 @@ public record TransactionContext(
         limiter,
         writes,
         rewriteLog,
-        commitTimeout,
-        publishTimeout,
         precommitTimeout,
         otherSink);
+  }
+
+  public Duration commitTimeout() {
+    return cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT);
+  }
+
+  public Duration publishTimeout() {
+    return cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT);
+  }
+
+  public Duration maxQueueDelay() {
+    return cluster.settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
   }
 
   /** Returns false if all transactions get the same txn_id, which must have one content (S4). */
@@ -82,7 +88,7 @@ public record TransactionContext(
 
   /** Returns the deadline for a write or commit that starts now, within the load's own timeout. */
   public long createDeadline(Duration loadTimeout) {
-    return loop.nanoTime() + Comparators.min(loadTimeout, commitTimeout).toNanos();
+    return loop.nanoTime() + Comparators.min(loadTimeout, commitTimeout()).toNanos();
   }
 
   public long getElapsedNanos(long startNanos) {
@@ -151,7 +157,7 @@ public record TransactionContext(
     }
     return cluster
         .master()
-        .awaitVisible(txnId, publishTimeout)
+        .awaitVisible(txnId, publishTimeout())
         .thenApply(
             visible ->
                 new LoadResult(txnId, visible ? TransactionState.VISIBLE : state, duplicate));

@@ -42,7 +42,6 @@ final class CatalogLimits {
   private final MasterContext masterContext;
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
-  private final long maxReplicasPerNode;
   private final long maxCatalogBytes;
   private final List<Reservation> reservations = new ArrayList<>();
 
@@ -56,7 +55,6 @@ final class CatalogLimits {
     this.masterContext = masterContext;
     this.nodes = nodes;
     this.placer = placer;
-    maxReplicasPerNode = masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
     maxCatalogBytes = masterContext.getSetting(MasterSettings.MAX_CATALOG_BYTES);
     // No load waits for the count, unless a command adds something before it has ended.
     catalogBytes = maxCatalogBytes;
@@ -93,11 +91,11 @@ final class CatalogLimits {
   void checkStatementSize(long replicaCount) {
     int nodeCount = masterContext.getImage().nodes().size();
     if (replicaCount
-        > Math.min(MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode * Math.max(1, nodeCount))) {
+        > Math.min(MAX_REPLICAS_PER_COMMAND, getMaxReplicasPerNode() * Math.max(1, nodeCount))) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
           "The statement would create %d replicas; the limits are %d for a statement, and max_replicas_per_node=%d on each of %d backends"
-              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode, nodeCount));
+              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND, getMaxReplicasPerNode(), nodeCount));
     }
   }
 
@@ -137,11 +135,11 @@ final class CatalogLimits {
   private Optional<String> findExceededLimit(Reservation reservation) {
     for (Long2IntMap.Entry entry : reservation.replicaCounts().long2IntEntrySet()) {
       long placedCount = placer.getReplicaCount(entry.getLongKey());
-      if (placedCount + entry.getIntValue() > maxReplicasPerNode) {
+      if (placedCount + entry.getIntValue() > getMaxReplicasPerNode()) {
         return Optional.of(
             "Adding %d replicas to the %d of nodeId=%d exceeds max_replicas_per_node=%d. Use fewer buckets or partitions, add backends, or free replicas with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
                 .formatted(
-                    entry.getIntValue(), placedCount, entry.getLongKey(), maxReplicasPerNode));
+                    entry.getIntValue(), placedCount, entry.getLongKey(), getMaxReplicasPerNode()));
       }
     }
     if (reservation.byteCount() > Math.max(0, maxCatalogBytes - catalogBytes)) {
@@ -154,12 +152,12 @@ final class CatalogLimits {
 
   private void checkStoredReplicas(long nodeId, int addedCount) {
     long storedCount = nodes.getStatus(nodeId).getReplicaCount();
-    if (storedCount + addedCount > STORED_REPLICA_FACTOR * maxReplicasPerNode) {
+    if (storedCount + addedCount > STORED_REPLICA_FACTOR * getMaxReplicasPerNode()) {
       throw new YardmasterException(
           ErrorCode.OVERLOADED,
           "Adding %d replicas to the %d that nodeId=%d stores exceeds %d times max_replicas_per_node=%d. Retry once it has dropped the purged ones"
               .formatted(
-                  addedCount, storedCount, nodeId, STORED_REPLICA_FACTOR, maxReplicasPerNode));
+                  addedCount, storedCount, nodeId, STORED_REPLICA_FACTOR, getMaxReplicasPerNode()));
     }
   }
 
@@ -168,7 +166,7 @@ final class CatalogLimits {
     CatalogSize size = CatalogSize.measureRecycleBin(image);
     int maxPercent = masterContext.getSetting(MasterSettings.MAX_RECYCLE_BIN_PERCENT);
     long replicasPerNode = size.replicaCount() / Math.max(1, image.nodes().size());
-    if (100 * replicasPerNode / maxReplicasPerNode >= maxPercent
+    if (100 * replicasPerNode / getMaxReplicasPerNode() >= maxPercent
         || 100 * size.byteCount() / maxCatalogBytes >= maxPercent) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -177,7 +175,7 @@ final class CatalogLimits {
                   replicasPerNode,
                   size.byteCount(),
                   maxPercent,
-                  maxReplicasPerNode,
+                  getMaxReplicasPerNode(),
                   maxCatalogBytes));
     }
   }
@@ -231,5 +229,9 @@ final class CatalogLimits {
           "The size of the %s, %d bytes, exceeds the limit of %d"
               .formatted(subject, byteCount, maxBytes));
     }
+  }
+
+  private long getMaxReplicasPerNode() {
+    return masterContext.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
   }
 }

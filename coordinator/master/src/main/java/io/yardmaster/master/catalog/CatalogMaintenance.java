@@ -43,7 +43,6 @@ public final class CatalogMaintenance {
   private final MasterContext masterContext;
   private final CommandExecutor commands;
   private final CoordinatorMonitor coordinators;
-  private final Duration retention;
   private final ZoneId zone;
 
   /** The retention restarts with each master, so that no skewed clock can shorten it. */
@@ -61,7 +60,6 @@ public final class CatalogMaintenance {
     this.commands = commands;
     this.coordinators = coordinators;
     zone = masterContext.getSetting(CoordinatorSettings.TIME_ZONE);
-    retention = masterContext.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
   }
 
   public void start() {
@@ -77,7 +75,7 @@ public final class CatalogMaintenance {
 
   private boolean hasExpired(RecycledObject object) {
     return masterContext.hasElapsed(
-        retention, firstSeenNanos.computeIfAbsent(object, _ -> masterContext.nanoTime()));
+        masterContext.getSetting(MasterSettings.RECYCLE_BIN_RETENTION), firstSeenNanos.computeIfAbsent(object, _ -> masterContext.nanoTime()));
   }
 
   /** One record at a time, so that commits do not wait behind a whole bin that expires at once. */

@@ -31,7 +31,6 @@ final class NodeHeartbeat {
   private final Runnable livenessListener;
   private final AdoptedNodeCheck adoptionCheck;
   private final Duration interval;
-  private final Duration timeout;
   private NodeStatus status;
   private boolean hasAccepted;
   private int failureCount;
@@ -47,7 +46,6 @@ final class NodeHeartbeat {
     this.recoveryListener = recoveryListener;
     this.livenessListener = livenessListener;
     interval = masterContext.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
-    timeout = masterContext.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
     lastAcceptedNanos = masterContext.nanoTime();
     // A new master presumes that known nodes are alive, so that a failover refuses no load.
     boolean wasRegistered = !masterContext.getImage().getNode(nodeId).getIncarnationId().isEmpty();
@@ -75,7 +73,7 @@ final class NodeHeartbeat {
   void sendProbe() {
     StorageNode node = masterContext.getImage().nodes().get(nodeId);
     if (node != null) {
-      masterContext.probeNode(node, timeout, reply -> handleProbeReply(node, reply));
+      masterContext.probeNode(node, getTimeout(), reply -> handleProbeReply(node, reply));
     }
   }
 
@@ -115,7 +113,7 @@ final class NodeHeartbeat {
             .setIncarnationId(node.getIncarnationId())
             .setMasterAddress(image.cluster().getMasterAddress());
     masterContext.callNode(
-        masterContext.newRequest(nodeId).setHeartbeat(heartbeat), timeout, this::handleReply);
+        masterContext.newRequest(nodeId).setHeartbeat(heartbeat), getTimeout(), this::handleReply);
   }
 
   private void handleReply(Reply reply) {
@@ -220,5 +218,9 @@ final class NodeHeartbeat {
 
   private String getAlertKey() {
     return "refusing node " + nodeId;
+  }
+
+  private Duration getTimeout() {
+    return masterContext.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
   }
 }

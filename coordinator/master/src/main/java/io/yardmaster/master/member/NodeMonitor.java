@@ -32,19 +32,16 @@ public final class NodeMonitor {
 
   private final MasterContext masterContext;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
-  private final Duration gracePeriod;
   private final ZoneMonitor zones;
   private LongConsumer recoveryListener = _ -> {};
 
   public NodeMonitor(MasterContext masterContext) {
     this.masterContext = masterContext;
-    gracePeriod = masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
     // A node that has just registered is not alive yet, but has not been found dead either.
     zones =
         new ZoneMonitor(
             masterContext,
-            nodeId -> isAlive(nodeId) || getStatus(nodeId).getError().isEmpty(),
-            gracePeriod);
+            nodeId -> isAlive(nodeId) || getStatus(nodeId).getError().isEmpty());
   }
 
   /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */
@@ -158,6 +155,10 @@ public final class NodeMonitor {
   public boolean isExpired(long nodeId) {
     NodeHeartbeat heartbeat = heartbeats.get(nodeId);
     return !masterContext.getImage().nodes().containsKey(nodeId)
-        || (heartbeat != null && heartbeat.isDeadFor(gracePeriod));
+        || (heartbeat != null && heartbeat.isDeadFor(getGracePeriod()));
+  }
+
+  private Duration getGracePeriod() {
+    return masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
   }
 }

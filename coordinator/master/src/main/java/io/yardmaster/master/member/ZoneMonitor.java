@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.master.context.MasterSettings;
 import com.google.common.collect.Sets;
 import io.yardmaster.master.context.MasterContext;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -20,14 +21,12 @@ import java.util.stream.Collectors;
 final class ZoneMonitor {
   private final MasterContext masterContext;
   private final LongPredicate isAlive;
-  private final Duration gracePeriod;
   private final Map<String, Long> returnNanosByZone = new HashMap<>();
   private Set<String> lostZones = Set.of();
 
-  ZoneMonitor(MasterContext masterContext, LongPredicate isAlive, Duration gracePeriod) {
+  ZoneMonitor(MasterContext masterContext, LongPredicate isAlive) {
     this.masterContext = masterContext;
     this.isAlive = isAlive;
-    this.gracePeriod = gracePeriod;
   }
 
   /**
@@ -87,10 +86,14 @@ final class ZoneMonitor {
   boolean retainsDeadNodes(String zone) {
     Long returnNanos = returnNanosByZone.get(zone);
     return isLost(zone)
-        || (returnNanos != null && !masterContext.hasElapsed(gracePeriod, returnNanos));
+        || (returnNanos != null && !masterContext.hasElapsed(getGracePeriod(), returnNanos));
   }
 
   private static String getAlertKey(String zone) {
     return "lost zone " + zone;
+  }
+
+  private Duration getGracePeriod() {
+    return masterContext.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
   }
 }

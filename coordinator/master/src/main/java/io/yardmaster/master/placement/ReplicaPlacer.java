@@ -53,7 +53,6 @@ public final class ReplicaPlacer {
   private final NodeMonitor nodes;
   private final HeatMonitor heatMonitor;
   private final RandomGenerator random;
-  private final int highWatermarkPercent;
 
   /** By node id, including placements that are not journaled yet. Null until first needed. */
   private @Nullable Long2IntOpenHashMap replicaCounts;
@@ -66,7 +65,6 @@ public final class ReplicaPlacer {
     this.heatMonitor = heatMonitor;
     headroom = new DiskHeadroom(masterContext, nodes);
     random = new SplittableRandom(masterContext.getEnvironment().random().nextLong());
-    highWatermarkPercent = masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
     lastChangeNanos = masterContext.nanoTime() - SETTLE_TIME.toNanos();
   }
 
@@ -225,15 +223,15 @@ public final class ReplicaPlacer {
   private double getFillPercent() {
     List<StorageNode> candidates = listCandidates(true);
     double minPercent = getMinUsagePercent(candidates);
-    return minPercent <= highWatermarkPercent - FILL_MARGIN_PERCENT
-        ? highWatermarkPercent - FILL_MARGIN_PERCENT
+    return minPercent <= getHighWatermarkPercent() - FILL_MARGIN_PERCENT
+        ? getHighWatermarkPercent() - FILL_MARGIN_PERCENT
         : (minPercent + getUsageLimitPercent(candidates)) / 2;
   }
 
   /** Returns the lowest usage limit that one of {@code candidates} meets, or else the highest. */
   private double getUsageLimitPercent(List<StorageNode> candidates) {
     double minPercent = getMinUsagePercent(candidates);
-    double limitPercent = highWatermarkPercent;
+    double limitPercent = getHighWatermarkPercent();
     for (int count = 1; count < USAGE_LIMIT_COUNT && minPercent > limitPercent; count++) {
       limitPercent = (limitPercent + 100) / 2;
     }
@@ -301,7 +299,7 @@ public final class ReplicaPlacer {
   }
 
   public boolean isAboveWatermark(long nodeId) {
-    return getUsagePercent(nodeId) > highWatermarkPercent;
+    return getUsagePercent(nodeId) > getHighWatermarkPercent();
   }
 
   private double getUsagePercent(long nodeId) {
@@ -329,5 +327,9 @@ public final class ReplicaPlacer {
       replicaCounts = masterContext.getReplicaIndex().copyReplicaCounts();
     }
     return replicaCounts;
+  }
+
+  private int getHighWatermarkPercent() {
+    return masterContext.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
   }
 }

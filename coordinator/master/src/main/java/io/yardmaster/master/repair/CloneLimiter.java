@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import java.util.function.IntSupplier;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -12,7 +13,7 @@ final class CloneLimiter {
   private record WaitingClone(
       long sourceNodeId, long destinationNodeId, boolean isCatchUp, Runnable start) {}
 
-  private final int maxClonesPerNode;
+  private final IntSupplier maxClonesPerNode;
   private final Long2IntOpenHashMap cloneCountsByNode = new Long2IntOpenHashMap();
 
   /** Bounded by the number of concurrent repairs. */
@@ -21,7 +22,7 @@ final class CloneLimiter {
   private int runningCount;
   private long finishedCount;
 
-  CloneLimiter(int maxClonesPerNode) {
+  CloneLimiter(IntSupplier maxClonesPerNode) {
     this.maxClonesPerNode = maxClonesPerNode;
   }
 
@@ -29,7 +30,7 @@ final class CloneLimiter {
    * Runs {@code start} once both nodes have a free slot. The clone must end in {@link #release}.
    */
   void acquire(long sourceNodeId, long destinationNodeId, boolean isCatchUp, Runnable start) {
-    int limit = maxClonesPerNode + (isCatchUp ? RESERVED_CATCH_UP_COUNT : 0);
+    int limit = maxClonesPerNode.getAsInt() + (isCatchUp ? RESERVED_CATCH_UP_COUNT : 0);
     if (cloneCountsByNode.get(sourceNodeId) < limit
         && cloneCountsByNode.get(destinationNodeId) < limit) {
       adjustCounts(sourceNodeId, destinationNodeId, 1);
@@ -42,6 +43,10 @@ final class CloneLimiter {
   void release(long sourceNodeId, long destinationNodeId) {
     adjustCounts(sourceNodeId, destinationNodeId, -1);
     finishedCount++;
+    startWaitingClones();
+  }
+
+  void startWaitingClones() {
     for (int remainingCount = waitingClones.size(); remainingCount > 0; remainingCount--) {
       WaitingClone clone = waitingClones.remove();
       acquire(clone.sourceNodeId(), clone.destinationNodeId(), clone.isCatchUp(), clone.start());

@@ -59,8 +59,6 @@ public final class RepairScheduler {
   private final MasterContext masterContext;
   private final RepairContext context;
   private final VoterCatchUp voterCatchUp;
-  private final int maxConcurrentRepairs;
-  private final int maxConcurrentMoves;
 
   // A tablet can be in several queues; only its first turn counts.
   private final Map<Priority, TabletQueue> queues = new EnumMap<>(Priority.class);
@@ -91,7 +89,7 @@ public final class RepairScheduler {
             nodes,
             placer,
             nodeCommands,
-            new CloneLimiter(masterContext.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
+            new CloneLimiter(() -> masterContext.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
             new CloneTimeouts(),
             new DivergenceTracker(masterContext),
             new DiscardedRowsDetector(masterContext),
@@ -102,9 +100,7 @@ public final class RepairScheduler {
             new PinRegistry(masterContext),
             new PromotionDelays(masterContext),
             new MoveLog(masterContext.getEnvironment().meterRegistry()));
-    maxConcurrentRepairs = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
-    maxConcurrentMoves = masterContext.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
-    voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
+    voterCatchUp = new VoterCatchUp(context);
   }
 
   /** Observes a tablet's replicas some time after this call, and repairs what is wrong. */
@@ -225,13 +221,19 @@ public final class RepairScheduler {
   }
 
   boolean acceptsStorageMoves() {
-    return maxConcurrentMoves > 0
+    return getMaxConcurrentMoves() > 0
         && queuedStorageMoves.isEmpty()
         && runningMoves.values().stream().allMatch(Move::followsHeat);
   }
 
+  /** Each placement scan calls it, so that changed limits apply within that scan's interval. */
   public void moveReplicas(List<Move> moves) {
     moves.forEach(move -> (move.followsHeat() ? queuedHeatMoves : queuedStorageMoves).add(move));
+    if (getMaxConcurrentMoves() == 0) {
+      queuedHeatMoves.clear();
+      queuedStorageMoves.clear();
+    }
+    context.cloneLimiter().startWaitingClones();
     startRepairs();
   }
 
@@ -254,7 +256,7 @@ public final class RepairScheduler {
         (priority, queue) -> {
           // Long clones may fill the ordinary slots, and must not keep loads waiting.
           int limit =
-              priority == Priority.BLOCKED ? 2 * maxConcurrentRepairs : maxConcurrentRepairs;
+              priority == Priority.BLOCKED ? 2 * getMaxConcurrentRepairs() : getMaxConcurrentRepairs();
           while (runningRepairs.size() < limit && !queue.isEmpty()) {
             TabletKey key = queue.removeNext();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
@@ -264,19 +266,19 @@ public final class RepairScheduler {
           }
         });
     // Moves of large replicas can take minutes, so heat leaves some slots to a full disk.
-    int reservedCount = queuedStorageMoves.isEmpty() ? 0 : maxConcurrentMoves / 4;
+    int reservedCount = queuedStorageMoves.isEmpty() ? 0 : getMaxConcurrentMoves() / 4;
     startMoves(
         queuedHeatMoves,
         () ->
             runningMoves.values().stream().filter(Move::followsHeat).count()
-                < maxConcurrentMoves - reservedCount);
+                < getMaxConcurrentMoves() - reservedCount);
     startMoves(queuedStorageMoves, () -> true);
   }
 
   private void startMoves(Queue<Move> queue, BooleanSupplier hasSlot) {
     while (!queue.isEmpty()
-        && runningRepairs.size() < maxConcurrentRepairs
-        && runningMoves.size() < maxConcurrentMoves
+        && runningRepairs.size() < getMaxConcurrentRepairs()
+        && runningMoves.size() < getMaxConcurrentMoves()
         && hasSlot.getAsBoolean()) {
       Move move = queue.remove();
       if (!runningRepairs.containsKey(move.tablet())
@@ -345,5 +347,13 @@ public final class RepairScheduler {
     if (requestedTablets.contains(key)) {
       checkTablet(key.partitionId(), key.bucket());
     }
+  }
+
+  private int getMaxConcurrentRepairs() {
+    return masterContext.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
+  }
+
+  private int getMaxConcurrentMoves() {
+    return masterContext.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
   }
 }

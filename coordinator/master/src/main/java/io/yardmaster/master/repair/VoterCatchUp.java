@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.master.context.MasterSettings;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,16 +16,14 @@ import java.util.Set;
  */
 final class VoterCatchUp {
   private final RepairContext context;
-  private final int maxRunningCount;
 
   /** For each tablet, the id of the replica that its repair is cloning to, or 0. */
   private final SequencedMap<TabletKey, Long> queuedTablets = new LinkedHashMap<>();
 
   private final Set<TabletKey> runningTablets = new HashSet<>();
 
-  VoterCatchUp(RepairContext context, int maxRunningCount) {
+  VoterCatchUp(RepairContext context) {
     this.context = context;
-    this.maxRunningCount = maxRunningCount;
   }
 
   void checkVoters(TabletKey key, long excludedReplicaId) {
@@ -35,7 +34,7 @@ final class VoterCatchUp {
   }
 
   private void startQueuedTablets() {
-    while (runningTablets.size() < maxRunningCount && !queuedTablets.isEmpty()) {
+    while (runningTablets.size() < getMaxRunningCount() && !queuedTablets.isEmpty()) {
       Map.Entry<TabletKey, Long> tablet = queuedTablets.sequencedEntrySet().removeFirst();
       runningTablets.add(tablet.getKey());
       TabletRepair repair =
@@ -51,5 +50,9 @@ final class VoterCatchUp {
               });
       context.masterContext().execute(repair::observeReplicas);
     }
+  }
+
+  private int getMaxRunningCount() {
+    return context.masterContext().getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
   }
 }

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 public final class StageDispatcher {
   private final DispatchServices services;
   private final int shuffleWidth;
-  private final boolean hedgingEnabled;
+  private final Settings settings;
 
   /**
    * Creates a dispatcher.
@@ -53,7 +53,7 @@ public final class StageDispatcher {
             meterRegistry.counter("yardmaster.query.scan.retries"),
             meterRegistry.counter("yardmaster.query.scan.hedges"));
     shuffleWidth = settings.get(QuerySettings.SHUFFLE_WIDTH);
-    hedgingEnabled = settings.get(QuerySettings.HEDGING_ENABLED);
+    this.settings = settings;
   }
 
   /** Starts {@code stage} and its sources. The caller must close the output. */
@@ -63,7 +63,7 @@ public final class StageDispatcher {
     if (stage.sources().isEmpty()) {
       group.execute(
           new ScanExecution(
-                  services, stage, group, output, hedgingEnabled && context.extraFragmentsAllowed())
+                  services, stage, group, output, settings.get(QuerySettings.HEDGING_ENABLED) && context.extraFragmentsAllowed())
               ::start);
     } else {
       group.execute(() -> new ShuffleExecution(services, group, shuffleWidth).start(stage, output));

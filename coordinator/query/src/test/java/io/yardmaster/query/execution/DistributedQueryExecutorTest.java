@@ -1,5 +1,7 @@
 package io.yardmaster.query.execution;
 
+import io.yardmaster.common.LiveOverrides;
+import java.util.Map;
 import static io.yardmaster.query.testing.Plans.compareColumn;
 import static io.yardmaster.query.testing.Plans.joinOnHub;
 import static io.yardmaster.query.testing.Plans.scanTable;
@@ -240,6 +242,26 @@ class DistributedQueryExecutorTest {
 
     assertThat(fixture.getCount("yardmaster.query.scan.hedges")).isEqualTo(2);
     assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime())).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void startsHedgingOnceTheLiveSettingAllowsIt() {
+    LiveOverrides overrides = new LiveOverrides(QuerySettings.ALL);
+    ExecutorFixture live =
+        new ExecutorFixture(
+            warehouse,
+            Settings.DEFAULTS
+                .with(AdmissionSettings.RESULT_CACHE_BYTES, "0")
+                .with(QuerySettings.HEDGING_ENABLED, "false")
+                .withOverrides(overrides));
+    live.nodes.setBehavior(Behavior.PAUSED, 1, 2);
+
+    overrides.replaceValues(Map.of("query_hedging_enabled", "true"));
+    for (long hub = 1; hub <= 30; hub++) {
+      assertCorrectResult(live, scanTable(hubs, compareColumn(HUB, "less", 4 + hub)));
+    }
+
+    assertThat(live.getCount("yardmaster.query.scan.hedges")).isEqualTo(2);
   }
 
   @Test

@@ -52,7 +52,7 @@ enum MysqlError {
 
   static MysqlError fromException(YardmasterException error) {
     return switch (error.getCode()) {
-      case INVALID_ARGUMENT, TYPE_MISMATCH -> WRONG_ARGUMENTS;
+      case INVALID_ARGUMENT, INVALID_SETTING, TYPE_MISMATCH -> WRONG_ARGUMENTS;
       case INVALID_DATA -> WRONG_VALUE_FOR_FIELD;
       case SYNTAX_ERROR -> PARSE_ERROR;
       case NOT_SUPPORTED -> NOT_SUPPORTED_YET;

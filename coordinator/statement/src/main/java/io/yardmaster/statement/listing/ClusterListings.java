@@ -1,5 +1,6 @@
 package io.yardmaster.statement.listing;
 
+import io.yardmaster.sql.grammar.SqlParser.ShowSettingsContext;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -75,6 +76,7 @@ public final class ClusterListings {
     return switch (syntax) {
       case ShowNodesContext _ -> listNodes();
       case ShowCoordinatorsContext _ -> listCoordinators();
+      case ShowSettingsContext _ -> SettingListing.listSettings(context.getCluster().settings());
       case ShowStopSafetyContext show ->
           new StopSafetyListing(
                   context, new NodeSelector(context.getImage()).selectNodes(show.nodeSelection()))

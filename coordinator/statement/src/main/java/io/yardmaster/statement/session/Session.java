@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
@@ -32,13 +33,15 @@ public final class Session {
 
   private final int connectionId;
   private final Identity identity;
-  private final SessionVariables globalVariables;
+  private final SessionVariables configuredVariables;
   private final Runnable disconnectAction;
   private final Reservation variableMemory;
   private volatile @Nullable String database;
   private volatile @Nullable StatementContext runningStatement;
   private volatile long lastActivityNanos = System.nanoTime();
   private volatile boolean closed;
+  private SettingOverrides overrides = SettingOverrides.getDefaultInstance();
+  private SessionVariables globalVariables;
   private SessionVariables variables;
   private TransactionMode transactionMode = TransactionMode.NONE;
   private @Nullable String transactionLabel;
@@ -61,6 +64,7 @@ public final class Session {
       Runnable disconnectAction) {
     this.connectionId = connectionId;
     this.identity = identity;
+    this.configuredVariables = globalVariables;
     this.globalVariables = globalVariables;
     this.variables = globalVariables;
     this.disconnectAction = disconnectAction;
@@ -171,6 +175,7 @@ public final class Session {
   /** Starts a statement, which lasts until the context is closed. */
   public StatementContext beginStatement(
       StatementRequest request, ClusterContext cluster, Admission admission) {
+    followOverrides(cluster.metadata().getImage().cluster().getSettingOverrides());
     StatementContext statement = new StatementContext(this, request, cluster, admission);
     lastActivityNanos = System.nanoTime();
     runningStatement = statement;
@@ -178,6 +183,15 @@ public final class Session {
       statement.cancelStatement();
     }
     return statement;
+  }
+
+  /** Unlike in MySQL, SET GLOBAL reaches open sessions, since pools keep theirs for hours. */
+  private void followOverrides(SettingOverrides newOverrides) {
+    if (!newOverrides.equals(overrides)) {
+      overrides = newOverrides;
+      globalVariables = configuredVariables.withOverrides(newOverrides.getVariablesMap());
+      variables = variables.withGlobalValuesOf(globalVariables);
+    }
   }
 
   List<String> getWarnings() {

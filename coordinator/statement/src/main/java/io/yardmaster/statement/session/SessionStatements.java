@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import java.util.function.Supplier;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeInt;
@@ -69,7 +70,7 @@ public final class SessionStatements {
         }
         session.setDatabase(database);
       }
-      case SetVariablesContext set -> assignVariables(set, context.getText(), context);
+      case SetVariablesContext set -> assignVariables(set, context.getText(), context, () -> new SettingChange(context));
       case SetTransactionContext set ->
           set.transactionMode()
               .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
@@ -99,29 +100,59 @@ public final class SessionStatements {
       checkValid(text.parameterCount() == 0, "A SET_VAR hint cannot have parameters");
       if (parser.parse(text, SqlParser::standaloneStatement).sessionStatement()
           instanceof SetVariablesContext set) {
-        assignVariables(set, text, context);
+        assignVariables(set, text, context, () -> {
+          throw createUnsupportedError("A global variable in a SET_VAR hint");
+        });
       }
     }
   }
 
+  /** Journals the global assignments once all assignments have proved valid. */
   private void assignVariables(
-      SetVariablesContext statement, SqlText text, StatementContext context) {
+      SetVariablesContext statement,
+      SqlText text,
+      StatementContext context,
+      Supplier<SettingChange> changeFactory) {
     SyntaxTreeBuilder trees = new SyntaxTreeBuilder(text);
+    SettingChange change = null;
+    // As in MySQL, GLOBAL applies to the later assignments too, until another scope is named.
+    boolean isInGlobalScope = false;
     for (VariableAssignmentContext assignment : statement.variableAssignment()) {
-      SessionVariables variables = context.getVariables();
-      context.setVariables(
-          switch (assignment) {
-            case AssignCharacterSetContext names -> assignCharacterSet(names, variables);
-            case AssignUserVariableContext user ->
-                variables.withUserValue(
-                    decodeIdentifier(user.identifier()).toLowerCase(Locale.ROOT),
-                    evaluator
-                        .evaluateConstant(context, trees.buildExpression(user.expression()))
-                        .value());
-            default ->
-                assignSystemVariable((AssignSystemVariableContext) assignment, trees, context);
-          });
+      if (assignment instanceof AssignSystemVariableContext system) {
+        if (system.variableScope() != null) {
+          isInGlobalScope = isGlobal(system.variableScope());
+        }
+        String name = decodeVariableName(system);
+        if ((system.identifier() == null ? name.startsWith("@@global.") : isInGlobalScope)
+            && !removeScope(name).equals(SystemVariables.INNODB_STATS_AUTO_RECALC.name())) {
+          change = change == null ? changeFactory.get() : change;
+          String value = evaluateAssignedText(system, trees, context);
+          if (value == null) {
+            change.resetVariable(removeScope(name));
+          } else {
+            change.assignVariable(removeScope(name), value);
+          }
+          continue;
+        }
+      }
+      context.setVariables(assignSessionVariable(assignment, trees, context));
     }
+    if (change != null) {
+      change.commitChange();
+    }
+  }
+
+  private SessionVariables assignSessionVariable(
+      VariableAssignmentContext assignment, SyntaxTreeBuilder trees, StatementContext context) {
+    SessionVariables variables = context.getVariables();
+    return switch (assignment) {
+      case AssignCharacterSetContext names -> assignCharacterSet(names, variables);
+      case AssignUserVariableContext user ->
+          variables.withUserValue(
+              decodeIdentifier(user.identifier()).toLowerCase(Locale.ROOT),
+              evaluator.evaluateConstant(context, trees.buildExpression(user.expression())).value());
+      default -> assignSystemVariable((AssignSystemVariableContext) assignment, trees, context);
+    };
   }
 
   private static SessionVariables assignCharacterSet(
@@ -140,28 +171,32 @@ public final class SessionStatements {
 
   private SessionVariables assignSystemVariable(
       AssignSystemVariableContext assignment, SyntaxTreeBuilder trees, StatementContext context) {
-    String name =
-        Ascii.toLowerCase(
-            assignment.identifier() == null
-                ? assignment.start.getText()
-                : decodeIdentifier(assignment.identifier()));
-    refuseGlobalScope(
-        name.startsWith("@@global.")
-            || (isGlobal(assignment.variableScope())
-                && !name.equals(SystemVariables.INNODB_STATS_AUTO_RECALC.name())));
-    SystemVariable variable =
-        SystemVariables.getByName(name.replaceFirst("^@@(session\\.|local\\.)?", ""));
-    String text;
-    if (assignment.keyword != null) {
-      String keyword = decodeKeyword(assignment.keyword);
-      text =
-          keyword.equals("default")
-              ? context.getGlobalVariables().getValue(variable).toString()
-              : keyword;
-    } else {
-      text = evaluateText(trees.buildExpression(assignment.expression()), context);
+    SystemVariable variable = SystemVariables.getByName(removeScope(decodeVariableName(assignment)));
+    String text = evaluateAssignedText(assignment, trees, context);
+    return text == null
+        ? context.getVariables().withoutSystemValue(variable)
+        : context.getVariables().withSystemValue(variable, text);
+  }
+
+  private static String decodeVariableName(AssignSystemVariableContext assignment) {
+    return Ascii.toLowerCase(
+        assignment.identifier() == null
+            ? assignment.start.getText()
+            : decodeIdentifier(assignment.identifier()));
+  }
+
+  private static String removeScope(String name) {
+    return name.replaceFirst("^@@(global\\.|session\\.|local\\.)?", "");
+  }
+
+  /** Returns null for DEFAULT. */
+  private @Nullable String evaluateAssignedText(
+      AssignSystemVariableContext assignment, SyntaxTreeBuilder trees, StatementContext context) {
+    if (assignment.keyword == null) {
+      return evaluateText(trees.buildExpression(assignment.expression()), context);
     }
-    return context.getVariables().withSystemValue(variable, text);
+    String keyword = decodeKeyword(assignment.keyword);
+    return keyword.equals("default") ? null : keyword;
   }
 
   /** A bare word such as OFF stands for itself, and NULL for the empty string. */
@@ -190,7 +225,9 @@ public final class SessionStatements {
 
   private static void setTransactionMode(
       @Nullable VariableScopeContext scope, TransactionModeContext mode, StatementContext context) {
-    refuseGlobalScope(isGlobal(scope));
+    if (isGlobal(scope)) {
+      throw createUnsupportedError("SET GLOBAL TRANSACTION");
+    }
     if (mode.isolationLevel() != null) {
       String level =
           mode.isolationLevel().children.stream()
@@ -231,13 +268,5 @@ public final class SessionStatements {
 
   private static boolean isGlobal(@Nullable VariableScopeContext scope) {
     return scope != null && scope.global != null;
-  }
-
-  private static void refuseGlobalScope(boolean global) {
-    if (global) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "SET GLOBAL is not supported; time_zone and query_timeout are settings in the configuration file");
-    }
   }
 }

@@ -18,24 +18,28 @@ public final class SessionVariables {
   static final int MAX_USER_VARIABLE_BYTES = 64 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** They apply to the variables that the session has not assigned. */
+  private final PMap<String, Object> globalValues;
+
   private final PMap<String, Object> systemValues;
   private final PMap<String, Object> userValues;
   private final ZoneId timeZone;
 
-  private SessionVariables(PMap<String, Object> systemValues, PMap<String, Object> userValues) {
+  private SessionVariables(PMap<String, Object> globalValues, PMap<String, Object> systemValues, PMap<String, Object> userValues) {
+    this.globalValues = globalValues;
     this.systemValues = systemValues;
     this.userValues = userValues;
     this.timeZone = ZoneId.of((String) getValue(SystemVariables.TIME_ZONE));
   }
 
-  /** Returns the global values, with which every session starts. */
+  /** Returns the global values of the configuration file. */
   public static SessionVariables fromSettings(Settings settings) {
-    return new SessionVariables(HashTreePMap.empty(), HashTreePMap.empty())
+    return new SessionVariables(HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty())
         .withSystemValue(
             SystemVariables.TIME_ZONE, settings.get(CoordinatorSettings.TIME_ZONE).getId())
         .withSystemValue(
             SystemVariables.QUERY_TIMEOUT,
-            Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds()));
+            Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds())).toGlobalValues();
   }
 
   public ZoneId getTimeZone() {
@@ -68,7 +72,35 @@ public final class SessionVariables {
   }
 
   Object getValue(SystemVariable variable) {
-    return systemValues.getOrDefault(variable.name(), variable.defaultValue());
+    Object value = systemValues.get(variable.name());
+    return value != null ? value : globalValues.getOrDefault(variable.name(), variable.defaultValue());
+  }
+
+  /** Returns these global values after SET GLOBAL has assigned {@code textsByName}. */
+  SessionVariables withOverrides(Map<String, String> textsByName) {
+    SessionVariables result = this;
+    for (SystemVariable variable : SystemVariables.GLOBALLY_ASSIGNABLE) {
+      String text = textsByName.get(variable.name());
+      try {
+        result = text == null ? result : result.withSystemValue(variable, text);
+      } catch (YardmasterException e) {
+        // Only a manifest or another release has such a text, and it must not lock everybody out.
+      }
+    }
+    return result.toGlobalValues();
+  }
+
+  SessionVariables withGlobalValuesOf(SessionVariables globals) {
+    return new SessionVariables(globals.globalValues, systemValues, userValues);
+  }
+
+  /** Makes {@code variable} follow its global value again. */
+  SessionVariables withoutSystemValue(SystemVariable variable) {
+    return new SessionVariables(globalValues, systemValues.minus(variable.name()), userValues);
+  }
+
+  private SessionVariables toGlobalValues() {
+    return new SessionVariables(globalValues.plusAll(systemValues), HashTreePMap.empty(), userValues);
   }
 
   @Nullable Object getUserValue(String name) {
@@ -78,7 +110,7 @@ public final class SessionVariables {
   SessionVariables withSystemValue(SystemVariable variable, String text) {
     try {
       return new SessionVariables(
-          systemValues.plus(variable.name(), variable.parser().parseValue(text)), userValues);
+          globalValues, systemValues.plus(variable.name(), variable.parser().parseValue(text)), userValues);
     } catch (IllegalArgumentException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
@@ -96,7 +128,7 @@ public final class SessionVariables {
   SessionVariables withUserValue(String name, @Nullable Object value) {
     PMap<String, Object> newValues =
         value == null ? userValues.minus(name) : userValues.plus(name, value);
-    SessionVariables result = new SessionVariables(systemValues, newValues);
+    SessionVariables result = new SessionVariables(globalValues, systemValues, newValues);
     SqlLimits.checkLimit(
         "the size of the user variables", result.estimateUserBytes(), MAX_USER_VARIABLE_BYTES);
     return result;

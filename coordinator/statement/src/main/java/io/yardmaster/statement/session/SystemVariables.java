@@ -131,6 +131,11 @@ public final class SystemVariables {
           new SystemVariable(
               "sql_mode", "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES", SystemVariables::parseSqlMode));
 
+  /** Open sessions follow these, so none of them changes the meaning of a statement. */
+  static final ImmutableList<SystemVariable> GLOBALLY_ASSIGNABLE =
+      ImmutableList.of(
+          ENABLE_PROFILE, ENABLE_RESULT_CACHE, INSERT_TIMEOUT, MAX_EXECUTION_TIME, QUERY_TIMEOUT);
+
   /** Clients set these to tune Doris or MySQL. They change no result, and have no effect here. */
   private static final ImmutableList<SystemVariable> IGNORED =
       ImmutableList.of(

@@ -73,6 +73,12 @@ class PrivilegeTest {
       CANCEL DRAIN RACK 'unused'
       ALTER SYSTEM MODIFY BACKEND 'unused' HOSTNAME 'unused'
       SHOW STOP SAFETY FOR RACK 'unused'
+      ADMIN SET FRONTEND CONFIG ('unused' = '1')
+      ADMIN RESET FRONTEND CONFIG ('unused')
+      ADMIN SHOW FRONTEND CONFIG
+      SET GLOBAL unused = 1
+      SET @a = 1, @@global.unused = DEFAULT
+      UNSET GLOBAL VARIABLE unused
       ALTER SYSTEM MODIFY BACKEND 'unused' SET ('tag.zone' = 'a')
       ALTER SYSTEM ADD FOLLOWER 'unused'
       ALTER SYSTEM TRANSFER MASTER TO 'unused'

@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.cluster;
 
+import io.yardmaster.common.LiveOverrides;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -77,14 +78,16 @@ public final class CoordinatorHost extends Host {
     RandomGenerator random = scheduler.getRandom();
     MeterRegistry meters = new EventCountingRegistry(scheduler);
     VirtualTransport transport = new VirtualTransport(scheduler, cluster, this);
-    MetadataStateMachine stateMachine = new MetadataStateMachine(new MemoryStore());
+    LiveOverrides overrides = new LiveOverrides(MasterSettings.ALL);
+    MetadataStateMachine stateMachine =
+        new MetadataStateMachine(new MemoryStore(), overrides::replaceValues);
     JournalMember journal = cluster.getJournal().startMember(this, stateMachine);
     Executor background = task -> process.scheduleTask(scheduler.drawDuration(0.05, 100), task);
     ClusterContext context =
         Master.start(
             new MasterEnvironment(
                 // Masters that differ in this setting mix both layouts in one table.
-                settings.with(
+                settings.withOverrides(overrides).with(
                     MasterSettings.TABLET_VERSION_COUNTERS,
                     String.valueOf(scheduler.drawBoolean(0.8))),
                 process.createEventLoop(),

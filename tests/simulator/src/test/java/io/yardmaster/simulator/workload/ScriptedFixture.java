@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -122,6 +123,19 @@ abstract class ScriptedFixture {
     try (Load load = services.loads().beginLoad(request)) {
       load.appendRows(rows.build());
       return load.commit();
+    }
+  }
+
+  void loadEveryBucket(String label) {
+    Table table = cluster.getCommittedImage().getTableOf(getPartition());
+    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
+    LongStream.range(0, 20_000).forEach(key -> rows.appendValues(0L, key, key));
+    try (Load load =
+        getServices()
+            .loads()
+            .beginLoad(LoadRequest.builder(table, "root").setLabel(label).build())) {
+      load.appendRows(rows.build());
+      assertThat(getResult(load.commit()).state()).isEqualTo(TransactionState.VISIBLE);
     }
   }
 

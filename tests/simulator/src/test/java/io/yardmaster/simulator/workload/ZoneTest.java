@@ -296,19 +296,6 @@ class ZoneTest extends ScriptedFixture {
         .count();
   }
 
-  private void loadEveryBucket(String label) {
-    Table table = cluster.getCommittedImage().getTableOf(getPartition());
-    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
-    LongStream.range(0, 20_000).forEach(key -> rows.appendValues(0L, key, key));
-    try (Load load =
-        getServices()
-            .loads()
-            .beginLoad(LoadRequest.builder(table, "root").setLabel(label).build())) {
-      load.appendRows(rows.build());
-      assertThat(getResult(load.commit()).state()).isEqualTo(TransactionState.VISIBLE);
-    }
-  }
-
   private void createTableInZones() {
     assignZones();
     createTableOnExistingNodes(3, BUCKET_COUNT);
