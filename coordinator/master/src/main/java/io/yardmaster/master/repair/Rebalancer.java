@@ -135,7 +135,9 @@ final class Rebalancer {
         } else if (group.holders().stream()
             .allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()))) {
           // Balance can wait until a lost zone returns, but a full disk would stop the loads.
-          groupsWithoutDestination.add(group);
+          if (!trySeparateDrainedHolders(group)) {
+            groupsWithoutDestination.add(group);
+          }
         }
       }
     }
@@ -216,6 +218,26 @@ final class Rebalancer {
                         || (group.getRowCount() >= MIN_OPTIONAL_ROW_COUNT
                             && budget.tryConsumeRows(group.getRowCount())))
             .or(() -> candidates.stream().filter(Candidate::isRequired).findFirst());
+    best.ifPresent(candidate -> addMoves(group, candidate));
+    return best.isPresent();
+  }
+
+  /**
+   * A partition that was created during the previous rack's drain can have two replicas in the rack
+   * that is drained now. That rack is not safe to stop until one of them has moved.
+   */
+  private boolean trySeparateDrainedHolders(TabletGroup group) {
+    List<StorageNode> sources = group.holders().stream().filter(StorageNode::getDrained).toList();
+    if (sources.size() < 2) {
+      return false;
+    }
+    Optional<Candidate> best =
+        sampleDestinations()
+            .filter(destination -> !isHolder(group, destination) && !isExhausted(destination))
+            .flatMap(
+                destination -> sources.stream().map(source -> evaluateMove(group, source, destination)))
+            .filter(candidate -> candidate.reason() == MoveReason.FAILURE_DOMAIN)
+            .min(Comparator.comparingDouble(Candidate::costChange));
     best.ifPresent(candidate -> addMoves(group, candidate));
     return best.isPresent();
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -54,6 +55,28 @@ class DrainTest extends ScriptedFixture {
 
     assertThat(hasReplica(drained)).isTrue();
     assertLoadBecomesVisible();
+  }
+
+  @Test
+  void separatesReplicasThatShareTheNextDrainedRack() {
+    List<NodeHost> nodes = Stream.generate(this::addNode).limit(6).toList();
+    for (int index = 0; index < nodes.size(); index++) {
+      Command.Builder tag = Command.newBuilder();
+      tag.getModifyNodesBuilder().addAddresses(nodes.get(index).getAddress()).setRack("r" + index / 2);
+      executeCommand(tag);
+    }
+    List<NodeHost> firstRack = nodes.subList(0, 2);
+    List<NodeHost> secondRack = nodes.subList(2, 4);
+    firstRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder()));
+    createTableOnExistingNodes(3, BUCKET_COUNT);
+    loadEveryBucket("all");
+    secondRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder()));
+    assertThat(countReplicasOfEachTablet(secondRack)).contains(2L);
+
+    firstRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder().setCancel(true)));
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(countReplicasOfEachTablet(secondRack)).containsOnly(1L);
   }
 
   @Test
@@ -117,6 +140,12 @@ class DrainTest extends ScriptedFixture {
 
   private void drainNode(NodeHost node, Command.DrainNodes.Builder command) {
     executeCommand(Command.newBuilder().setDrainNodes(command.addAddresses(node.getAddress())));
+  }
+
+  private List<Long> countReplicasOfEachTablet(List<NodeHost> nodes) {
+    return getPartition().layout().getTablets().stream()
+        .map(tablet -> tablet.replicas().stream().map(this::getHost).filter(nodes::contains).count())
+        .toList();
   }
 
   private boolean hasReplica(NodeHost node) {
