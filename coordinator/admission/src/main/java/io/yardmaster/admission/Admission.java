@@ -1,8 +1,5 @@
 package io.yardmaster.admission;
 
-import com.google.common.collect.Maps;
-import java.util.function.Supplier;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +10,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The budgets and queues of one coordinator. Thread-safe, and never blocks.
@@ -80,7 +78,8 @@ public final class Admission {
           new AdmissionQueue(createBudget(group, settings), followLimits(group, settings), clock));
     }
     int concurrency = settings.get(AdmissionSettings.SMALL_CONCURRENCY);
-    Supplier<AdmissionQueue.Limits> nodeLimits = followLimits(ResourceGroup.MEDIUM_QUERIES, settings);
+    Supplier<AdmissionQueue.Limits> nodeLimits =
+        followLimits(ResourceGroup.MEDIUM_QUERIES, settings);
     this.pointQueues = new NodeQueues("point_queries", concurrency, nodeLimits, clock, registry);
     this.smallQueues =
         new NodeQueues(
@@ -178,7 +177,8 @@ public final class Admission {
   private void applyLiveSettings(Settings settings) {
     int concurrency = settings.get(AdmissionSettings.SMALL_CONCURRENCY);
     getQueue(ResourceGroup.MEDIUM_QUERIES).setLimit(concurrency);
-    getQueue(ResourceGroup.LARGE_QUERIES).setLimit(settings.get(AdmissionSettings.LARGE_CONCURRENCY));
+    getQueue(ResourceGroup.LARGE_QUERIES)
+        .setLimit(settings.get(AdmissionSettings.LARGE_CONCURRENCY));
     getQueue(ResourceGroup.EXPORTS).setLimit(settings.get(AdmissionSettings.EXPORT_CONCURRENCY));
     pointQueues.setLimitPerNode(concurrency);
     scanConcurrencyLimiter.setMaxLimitPerNode(

@@ -1,6 +1,5 @@
 package io.yardmaster.admission;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,7 +234,8 @@ public final class AdmissionQueue {
       throw budget.reject(
           Reason.QUEUE_DELAY,
           "a request of user=%s has waited longer than %smax_queue_delay=%dms"
-              .formatted(permit.user, limits.get().settingPrefix(), limits.get().maxDelay().toMillis()));
+              .formatted(
+                  permit.user, limits.get().settingPrefix(), limits.get().maxDelay().toMillis()));
     }
   }
 

@@ -63,22 +63,25 @@ public final class AdmissionSettings {
           "About how many cores of storage nodes this coordinator uses at once to build maintained results. One build uses at most half.");
   public static final Setting<Integer> SMALL_CONCURRENCY =
       Setting.ofInt(
-          "query_small_concurrency",
-          64,
-          1,
-          "The medium queries that run at once on this coordinator, and its point queries on each storage node. Small queries get a quarter as many on each node. Cached results do not count.").asLive();
+              "query_small_concurrency",
+              64,
+              1,
+              "The medium queries that run at once on this coordinator, and its point queries on each storage node. Small queries get a quarter as many on each node. Cached results do not count.")
+          .asLive();
   public static final Setting<Integer> LARGE_CONCURRENCY =
       Setting.ofInt(
-          "query_large_concurrency",
-          6,
-          1,
-          "The large queries that run at once on this coordinator.").asLive();
+              "query_large_concurrency",
+              6,
+              1,
+              "The large queries that run at once on this coordinator.")
+          .asLive();
   public static final Setting<Integer> EXPORT_CONCURRENCY =
       Setting.ofInt(
-          "query_export_concurrency",
-          1,
-          1,
-          "The exports that start at once on this coordinator. Each counts until it has waited 250 ms for its client, and waits like a large query.").asLive();
+              "query_export_concurrency",
+              1,
+              1,
+              "The exports that start at once on this coordinator. Each counts until it has waited 250 ms for its client, and waits like a large query.")
+          .asLive();
   public static final Setting<Duration> TARGET_PUBLISH_LATENCY =
       Setting.ofDuration(
           "target_publish_latency",
@@ -91,30 +94,35 @@ public final class AdmissionSettings {
           "This coordinator starts fewer cached queries while its tasks wait longer than this for a core. 0s turns that off, and it then also keeps its tables however slow it is.");
   public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
       Setting.ofDuration(
-          "query_small_max_queue_delay",
-          "2s",
-          "While a user's small query has waited longer than this for admission, that user's new small queries are refused at once.").asLive();
+              "query_small_max_queue_delay",
+              "2s",
+              "While a user's small query has waited longer than this for admission, that user's new small queries are refused at once.")
+          .asLive();
   public static final Setting<Duration> SMALL_QUEUE_TIMEOUT =
       Setting.ofDuration(
-          "query_small_queue_timeout",
-          "10s",
-          "How long a small query waits for admission before it is refused.").asLive();
+              "query_small_queue_timeout",
+              "10s",
+              "How long a small query waits for admission before it is refused.")
+          .asLive();
   public static final Setting<Duration> LARGE_MAX_QUEUE_DELAY =
       Setting.ofDuration(
-          "query_large_max_queue_delay",
-          "30s",
-          "While a user's large query has waited longer than this for admission, that user's new large queries are refused at once.").asLive();
+              "query_large_max_queue_delay",
+              "30s",
+              "While a user's large query has waited longer than this for admission, that user's new large queries are refused at once.")
+          .asLive();
   public static final Setting<Duration> LARGE_QUEUE_TIMEOUT =
       Setting.ofDuration(
-          "query_large_queue_timeout",
-          "60s",
-          "How long a large query waits for admission before it is refused.").asLive();
+              "query_large_queue_timeout",
+              "60s",
+              "How long a large query waits for admission before it is refused.")
+          .asLive();
   public static final Setting<Integer> MAX_QUEUE_LENGTH =
       Setting.ofInt(
-          "query_max_queue_length",
-          5_000,
-          0,
-          "The most requests of each resource group that wait for admission.").asLive();
+              "query_max_queue_length",
+              5_000,
+              0,
+              "The most requests of each resource group that wait for admission.")
+          .asLive();
 
   public static final List<Setting<?>> ALL =
       List.of(

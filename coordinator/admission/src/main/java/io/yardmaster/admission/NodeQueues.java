@@ -1,10 +1,10 @@
 package io.yardmaster.admission;
 
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**

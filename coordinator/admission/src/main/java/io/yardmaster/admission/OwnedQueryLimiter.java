@@ -47,7 +47,8 @@ public final class OwnedQueryLimiter {
     targetDelayNanos = settings.get(AdmissionSettings.TARGET_SCHEDULING_DELAY).toNanos();
     minLimit = Math.min(MAX_LIMIT, 2 * coreCount);
     // The queries of a shape wait for its first build, which takes as long as a large query.
-    Supplier<AdmissionQueue.Limits> limits = Admission.followLimits(ResourceGroup.OWNED_QUERIES, settings);
+    Supplier<AdmissionQueue.Limits> limits =
+        Admission.followLimits(ResourceGroup.OWNED_QUERIES, settings);
     queue = admission.getQueue(ResourceGroup.OWNED_QUERIES);
     queuesByShape =
         CacheBuilder.newBuilder()

@@ -75,7 +75,8 @@ class LiveLimitsTest {
 
     clock.advanceTime(Duration.ofMillis(9));
 
-    assertThat(waiting.getGrant().exceptionNow()).hasMessageContaining(prefix + "queue_timeout=20ms");
+    assertThat(waiting.getGrant().exceptionNow())
+        .hasMessageContaining(prefix + "queue_timeout=20ms");
   }
 
   @Test

@@ -1,8 +1,5 @@
 package io.yardmaster.cluster;
 
-import io.yardmaster.metadata.proto.SettingOverrides;
-import java.util.function.Consumer;
-import java.util.Map;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.consensus.JournalStateMachine;
@@ -17,6 +14,7 @@ import io.yardmaster.metadata.history.UndoLoggingStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.metadata.snapshot.SnapshotFiles;
@@ -25,10 +23,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

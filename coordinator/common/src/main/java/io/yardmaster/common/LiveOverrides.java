@@ -1,7 +1,5 @@
 package io.yardmaster.common;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +62,9 @@ public final class LiveOverrides {
     listeners.forEach(Runnable::run);
   }
 
-  /** {@code listener} runs on the replay thread after each change, so it must not block or throw. */
+  /**
+   * {@code listener} runs on the replay thread after each change, so it must not block or throw.
+   */
   public void addListener(Runnable listener) {
     if (!settingsByName.isEmpty()) { // Nothing changes Settings.DEFAULTS, which is static.
       listeners.add(listener);

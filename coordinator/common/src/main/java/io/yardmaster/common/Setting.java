@@ -1,7 +1,5 @@
 package io.yardmaster.common;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -14,18 +12,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The declaration of one typed setting.
  *
  * @param defaultText the default, as it would be written in a configuration file
  * @param parser throws {@link IllegalArgumentException} with the expected form on invalid text
- * @param liveParser that of a value which is assigned at runtime, or null if a change needs a restart
+ * @param liveParser that of a value which is assigned at runtime, or null if a change needs a
+ *     restart
  */
 public record Setting<T>(
-    String name, String defaultText, String description, Function<String, T> parser, @Nullable Function<String, T> liveParser) {
+    String name,
+    String defaultText,
+    String description,
+    Function<String, T> parser,
+    @Nullable Function<String, T> liveParser) {
   /** Deadlines are in nanoseconds, of which a long holds 292 years. */
   private static final Duration MAX_DURATION = Duration.ofDays(36_500);
 
@@ -144,7 +149,9 @@ public record Setting<T>(
     return liveParser != null;
   }
 
-  /** Like {@link #parseValue}, for {@code ADMIN SET}. It also refuses a setting that is not live. */
+  /**
+   * Like {@link #parseValue}, for {@code ADMIN SET}. It also refuses a setting that is not live.
+   */
   public T parseLiveValue(String text) {
     if (liveParser == null) {
       throw new YardmasterException(

@@ -1,7 +1,5 @@
 package io.yardmaster.common;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -10,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Setting values. Only those of {@linkplain Setting#asLive live} settings change, and {@link #get}

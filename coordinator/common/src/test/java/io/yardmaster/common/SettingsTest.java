@@ -43,7 +43,8 @@ class SettingsTest {
   void followsOnlyValidOverridesOfLiveSettings() {
     Setting<Duration> live = TIMEOUT.asLive();
     LiveOverrides overrides = new LiveOverrides(List.of(live, BUFFER));
-    Settings settings = Settings.DEFAULTS.withOverrides(overrides).with(live, "2s").with(BUFFER, "5");
+    Settings settings =
+        Settings.DEFAULTS.withOverrides(overrides).with(live, "2s").with(BUFFER, "5");
 
     overrides.replaceValues(Map.of(live.name(), "7s", BUFFER.name(), "1", "unknown", "1"));
 

@@ -8,9 +8,10 @@ import java.util.List;
 public final class IngestSettings {
   public static final Setting<Duration> LOAD_COMMIT_TIMEOUT =
       Setting.ofDuration(
-          "load_commit_timeout",
-          "30s",
-          "Time for writing and committing a load after its last row has arrived.").asLive();
+              "load_commit_timeout",
+              "30s",
+              "Time for writing and committing a load after its last row has arrived.")
+          .asLive();
   public static final Setting<Boolean> LOAD_STRICT_MODE =
       Setting.ofBoolean(
           "load_strict_mode",
@@ -18,9 +19,10 @@ public final class IngestSettings {
           "The strict_mode of a Stream Load without that header. With false, as in Doris, a number or date that cannot be converted becomes NULL.");
   public static final Setting<Duration> LOAD_PUBLISH_TIMEOUT =
       Setting.ofDuration(
-          "load_publish_timeout",
-          "10s",
-          "Time after which a committed load that is not visible gets the reply Publish Timeout.").asLive();
+              "load_publish_timeout",
+              "10s",
+              "Time after which a committed load that is not visible gets the reply Publish Timeout.")
+          .asLive();
   public static final Setting<Duration> LOAD_PRECOMMIT_TIMEOUT =
       Setting.ofDuration(
           "load_precommit_timeout",
@@ -39,22 +41,25 @@ public final class IngestSettings {
 
   public static final Setting<Duration> MAX_LOAD_QUEUE_DELAY =
       Setting.ofDuration(
-          "max_load_queue_delay",
-          "5s",
-          "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.").asLive();
+              "max_load_queue_delay",
+              "5s",
+              "Time that loads into a partition may wait for a transaction before new ones are refused, and that a new load may wait for memory.")
+          .asLive();
 
   public static final Setting<Duration> TRANSACTION_TIMEOUT =
       Setting.ofDuration(
-          "transaction_timeout",
-          "10m",
-          "Time after its last INSERT at which a transaction that began with BEGIN is rolled back.").asLive();
+              "transaction_timeout",
+              "10m",
+              "Time after its last INSERT at which a transaction that began with BEGIN is rolled back.")
+          .asLive();
 
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
-          "max_automatic_partitions",
-          2_000,
-          1,
-          "Number of partitions in a table beyond which loads create no more.").asLive();
+              "max_automatic_partitions",
+              2_000,
+              1,
+              "Number of partitions in a table beyond which loads create no more.")
+          .asLive();
 
   public static final Setting<Long> MAX_DELETE_PREDICATE_BYTES_PER_NODE =
       Setting.ofBytes(

@@ -132,7 +132,8 @@ final class LoadMemoryPool {
 
   /** {@code isCostlyToRetry} selects the longer of the two timeouts. */
   Duration getWaitTimeout(boolean isCostlyToRetry) {
-    return settings.get(isCostlyToRetry ? IngestSettings.LOAD_COMMIT_TIMEOUT : IngestSettings.MAX_LOAD_QUEUE_DELAY);
+    return settings.get(
+        isCostlyToRetry ? IngestSettings.LOAD_COMMIT_TIMEOUT : IngestSettings.MAX_LOAD_QUEUE_DELAY);
   }
 
   LoadMemoryQueue getQueue() {

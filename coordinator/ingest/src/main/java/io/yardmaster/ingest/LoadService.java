@@ -118,9 +118,7 @@ public final class LoadService {
             localCommitter,
             new ReservingCommitter(context, memoryPool, localCommitter),
             memoryPool.getMaxGroupBytes());
-    overloadedPartitions =
-        new OverloadedPartitions(
-            context, forwarder);
+    overloadedPartitions = new OverloadedPartitions(context, forwarder);
     dispatcher =
         new TranslatingCommitter(
             context,
@@ -130,9 +128,7 @@ public final class LoadService {
         new SecondPhaseCommitter(
             context, new ReservingCommitter(context, memoryPool, forwarder), this.random);
     metrics = new LoadMetrics(cluster.meterRegistry());
-    partitionCreator =
-        new PartitionCreator(
-            cluster);
+    partitionCreator = new PartitionCreator(cluster);
     explicitCommitter = new ExplicitCommitter(this, context);
   }
 

@@ -1,17 +1,14 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.ingest.transaction.LoadResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.LiveOverrides;
 import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TransactionState;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The live timeouts of loads apply to a service that runs already. */

@@ -39,9 +39,10 @@ public final class QuerySettings {
           "How much of a result is computed before its first row is sent. Until then a query survives the loss of any stream.");
   public static final Setting<Boolean> HEDGING_ENABLED =
       Setting.ofBoolean(
-          "query_hedging_enabled",
-          true,
-          "Whether a scan that is much slower than usual is also sent to other replicas.").asLive();
+              "query_hedging_enabled",
+              true,
+              "Whether a scan that is much slower than usual is also sent to other replicas.")
+          .asLive();
   public static final Setting<Integer> LARGE_TABLET_COUNT =
       Setting.ofInt(
           "query_large_tablet_count",

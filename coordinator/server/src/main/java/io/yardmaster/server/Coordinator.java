@@ -1,7 +1,6 @@
 package io.yardmaster.server;
 
 import com.google.common.base.Ticker;
-import io.yardmaster.common.LiveOverrides;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -16,6 +15,7 @@ import io.yardmaster.cluster.ownership.OwnerPlanFile;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.LiveOverrides;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
@@ -151,7 +151,8 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(Settings settings, UnaryOperator<DeltaSource> deltaDecorator) {
     settings.validate(SETTINGS);
 
-    Coordinator coordinator = new Coordinator(settings.withOverrides(new LiveOverrides(SETTINGS)), deltaDecorator);
+    Coordinator coordinator =
+        new Coordinator(settings.withOverrides(new LiveOverrides(SETTINGS)), deltaDecorator);
     try {
       coordinator.startComponents();
     } catch (RuntimeException e) {
@@ -186,7 +187,9 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void startComponents() {
-    MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()), settings.getOverrides()::replaceValues);
+    MetadataStateMachine stateMachine =
+        new MetadataStateMachine(
+            addComponent(openHistoryStore()), settings.getOverrides()::replaceValues);
     NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
     NodeCallMeter nodeCalls =
         new NodeCallMeter(

@@ -1,6 +1,5 @@
 package io.yardmaster.statement;
 
-import io.yardmaster.statement.command.SettingStatements;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
@@ -36,6 +35,7 @@ import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.command.ClusterStatements;
 import io.yardmaster.statement.command.CreateViewStatement;
 import io.yardmaster.statement.command.JobStatements;
+import io.yardmaster.statement.command.SettingStatements;
 import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.index.IndexStatements;
 import io.yardmaster.statement.read.QueryRunner;

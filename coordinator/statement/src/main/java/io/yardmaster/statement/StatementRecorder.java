@@ -49,7 +49,10 @@ final class StatementRecorder {
     }
     boolean isSlow = duration.compareTo(settings.get(StatementSettings.SLOW_QUERY_THRESHOLD)) >= 0;
     diagnostics.recordStatement(context, rowCount, failure, isSlow);
-    boolean isAudited = settings.get(StatementSettings.AUDIT_QUERIES) || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
+    boolean isAudited =
+        settings.get(StatementSettings.AUDIT_QUERIES)
+            || context.isWrite()
+            || error == ErrorCode.ACCESS_DENIED;
     // A password cannot be located reliably in text that does not parse. A write has been parsed.
     if ((error == ErrorCode.SYNTAX_ERROR && !context.isWrite()) || !(isSlow || isAudited)) {
       return;

@@ -9,7 +9,6 @@ import io.yardmaster.admission.version.VersionRateLimiter;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;

@@ -30,8 +30,7 @@ public final class OverloadedPartitions implements LoadCommitter {
   /** At least one partition of each key is overloaded. */
   private final Map<Set<Long>, String> messagesByPartitionIds = new ConcurrentHashMap<>();
 
-  public OverloadedPartitions(
-      TransactionContext context, LoadCommitter delegate) {
+  public OverloadedPartitions(TransactionContext context, LoadCommitter delegate) {
     this.context = context;
     this.delegate = delegate;
   }

@@ -1,11 +1,11 @@
 package io.yardmaster.ingest.row;
 
-import io.yardmaster.ingest.IngestSettings;
 import com.google.common.math.LongMath;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;

@@ -1,16 +1,15 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.ingest.transaction.TransactionContext;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.precommit.SecondPhaseCommitter;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**

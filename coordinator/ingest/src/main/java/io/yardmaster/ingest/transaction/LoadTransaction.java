@@ -6,7 +6,6 @@ import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.PrecommitRedoLogs;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
@@ -235,9 +234,7 @@ public final class LoadTransaction {
     List<Long> addedIds =
         chunk.partitionIds().stream().filter(id -> !writer.getPartitionIds().contains(id)).toList();
     Duration maxDelay =
-        Comparators.min(
-            context.getRemainingTime(deadlineNanos),
-            context.maxQueueDelay());
+        Comparators.min(context.getRemainingTime(deadlineNanos), context.maxQueueDelay());
     VersionDelay delay = context.limiter().admitUngroupedWrite(addedIds, maxDelay);
     Duration remainingDelay = context.getRemainingTime(delay.endNanos());
     CompletableFuture<Void> delayElapsed = new CompletableFuture<>();

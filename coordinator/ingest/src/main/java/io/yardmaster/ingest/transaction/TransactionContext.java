@@ -54,15 +54,7 @@ public record TransactionContext(
 
   public TransactionContext withSink(CommitSink otherSink) {
     return new TransactionContext(
-        cluster,
-        loop,
-        workers,
-        guard,
-        limiter,
-        writes,
-        rewriteLog,
-        precommitTimeout,
-        otherSink);
+        cluster, loop, workers, guard, limiter, writes, rewriteLog, precommitTimeout, otherSink);
   }
 
   public Duration commitTimeout() {

@@ -95,7 +95,8 @@ final class CatalogLimits {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
           "The statement would create %d replicas; the limits are %d for a statement, and max_replicas_per_node=%d on each of %d backends"
-              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND, getMaxReplicasPerNode(), nodeCount));
+              .formatted(
+                  replicaCount, MAX_REPLICAS_PER_COMMAND, getMaxReplicasPerNode(), nodeCount));
     }
   }
 

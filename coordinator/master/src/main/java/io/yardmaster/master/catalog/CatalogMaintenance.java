@@ -75,7 +75,8 @@ public final class CatalogMaintenance {
 
   private boolean hasExpired(RecycledObject object) {
     return masterContext.hasElapsed(
-        masterContext.getSetting(MasterSettings.RECYCLE_BIN_RETENTION), firstSeenNanos.computeIfAbsent(object, _ -> masterContext.nanoTime()));
+        masterContext.getSetting(MasterSettings.RECYCLE_BIN_RETENTION),
+        firstSeenNanos.computeIfAbsent(object, _ -> masterContext.nanoTime()));
   }
 
   /** One record at a time, so that commits do not wait behind a whole bin that expires at once. */

@@ -13,26 +13,37 @@ public final class MasterSettings {
           "node_heartbeat_interval", "1s", "Time between heartbeats to a storage node.");
   public static final Setting<Duration> HEARTBEAT_TIMEOUT =
       Setting.ofDuration(
-          "node_heartbeat_timeout",
-          "2s",
-          "Timeout of one heartbeat. A node is dead after two failed ones in a row.").asLive();
+              "node_heartbeat_timeout",
+              "2s",
+              "Timeout of one heartbeat. A node is dead after two failed ones in a row.")
+          .asLive();
   public static final Setting<Duration> DEAD_NODE_GRACE_PERIOD =
       Setting.ofDuration(
-          "dead_node_grace_period",
-          "10m",
-          "Time for which a node may be dead before its replicas are rebuilt on other nodes.").asLive();
+              "dead_node_grace_period",
+              "10m",
+              "Time for which a node may be dead before its replicas are rebuilt on other nodes.")
+          .asLive();
   public static final Setting<Integer> MAX_CONCURRENT_REPAIRS =
       Setting.ofInt(
-          "max_concurrent_repairs", 64, 1, "Tablets that are repaired or moved at the same time.").asLive();
+              "max_concurrent_repairs",
+              64,
+              1,
+              "Tablets that are repaired or moved at the same time.")
+          .asLive();
   public static final Setting<Integer> MAX_CLONES_PER_NODE =
       Setting.ofInt(
-          "max_clones_per_node", 4, 1, "Clones that one node sends or receives at the same time.").asLive();
+              "max_clones_per_node",
+              4,
+              1,
+              "Clones that one node sends or receives at the same time.")
+          .asLive();
   public static final Setting<Integer> MAX_CONCURRENT_MOVES =
       Setting.ofInt(
-          "max_concurrent_moves",
-          32,
-          0,
-          "Tablets that rebalancing moves at the same time. 0 turns rebalancing off.").asLive();
+              "max_concurrent_moves",
+              32,
+              0,
+              "Tablets that rebalancing moves at the same time. 0 turns rebalancing off.")
+          .asLive();
   public static final Setting<Integer> PLACEMENT_GROUP_SIZE =
       Setting.ofInt(
           "placement_group_size",
@@ -54,21 +65,24 @@ public final class MasterSettings {
 
   public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
       Setting.ofInt(
-          "disk_high_watermark_percent",
-          90,
-          1,
-          "Disk usage above which a node gets new replicas only if no other can, and gives replicas away.").asLive(percent -> percent <= 100, "at most 100");
+              "disk_high_watermark_percent",
+              90,
+              1,
+              "Disk usage above which a node gets new replicas only if no other can, and gives replicas away.")
+          .asLive(percent -> percent <= 100, "at most 100");
   public static final Setting<Duration> RECYCLE_BIN_RETENTION =
       Setting.ofDuration(
-          "recycle_bin_retention",
-          "1d",
-          "Time for which RECOVER can undo a DROP or TRUNCATE. It starts again with each master.").asLive();
+              "recycle_bin_retention",
+              "1d",
+              "Time for which RECOVER can undo a DROP or TRUNCATE. It starts again with each master.")
+          .asLive();
   public static final Setting<Integer> MAX_REPLICAS_PER_NODE =
       Setting.ofInt(
-          "max_replicas_per_node",
-          100_000,
-          1,
-          "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may reach twice as many.").asLive();
+              "max_replicas_per_node",
+              100_000,
+              1,
+              "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may reach twice as many.")
+          .asLive();
 
   public static final Setting<Integer> MAX_PRECOMMITTED_ROWSETS_PER_NODE =
       Setting.ofInt(

@@ -40,8 +40,7 @@ public final class NodeMonitor {
     // A node that has just registered is not alive yet, but has not been found dead either.
     zones =
         new ZoneMonitor(
-            masterContext,
-            nodeId -> isAlive(nodeId) || getStatus(nodeId).getError().isEmpty());
+            masterContext, nodeId -> isAlive(nodeId) || getStatus(nodeId).getError().isEmpty());
   }
 
   /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */

@@ -1,8 +1,8 @@
 package io.yardmaster.master.member;
 
-import io.yardmaster.master.context.MasterSettings;
 import com.google.common.collect.Sets;
 import io.yardmaster.master.context.MasterContext;
+import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.yardmaster.master.repair;
 
-import java.util.function.IntSupplier;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.IntSupplier;
 
 /** Bounds the clones that each node sends or receives, so that repair leaves room for loads. */
 final class CloneLimiter {

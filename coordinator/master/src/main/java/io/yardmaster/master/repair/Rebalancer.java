@@ -235,7 +235,8 @@ final class Rebalancer {
         sampleDestinations()
             .filter(destination -> !isHolder(group, destination) && !isExhausted(destination))
             .flatMap(
-                destination -> sources.stream().map(source -> evaluateMove(group, source, destination)))
+                destination ->
+                    sources.stream().map(source -> evaluateMove(group, source, destination)))
             .filter(candidate -> candidate.reason() == MoveReason.FAILURE_DOMAIN)
             .min(Comparator.comparingDouble(Candidate::costChange));
     best.ifPresent(candidate -> addMoves(group, candidate));

@@ -256,7 +256,9 @@ public final class RepairScheduler {
         (priority, queue) -> {
           // Long clones may fill the ordinary slots, and must not keep loads waiting.
           int limit =
-              priority == Priority.BLOCKED ? 2 * getMaxConcurrentRepairs() : getMaxConcurrentRepairs();
+              priority == Priority.BLOCKED
+                  ? 2 * getMaxConcurrentRepairs()
+                  : getMaxConcurrentRepairs();
           while (runningRepairs.size() < limit && !queue.isEmpty()) {
             TabletKey key = queue.removeNext();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {

@@ -63,7 +63,11 @@ public final class StageDispatcher {
     if (stage.sources().isEmpty()) {
       group.execute(
           new ScanExecution(
-                  services, stage, group, output, settings.get(QuerySettings.HEDGING_ENABLED) && context.extraFragmentsAllowed())
+                  services,
+                  stage,
+                  group,
+                  output,
+                  settings.get(QuerySettings.HEDGING_ENABLED) && context.extraFragmentsAllowed())
               ::start);
     } else {
       group.execute(() -> new ShuffleExecution(services, group, shuffleWidth).start(stage, output));

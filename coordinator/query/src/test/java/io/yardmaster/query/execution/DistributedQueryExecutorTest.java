@@ -1,7 +1,5 @@
 package io.yardmaster.query.execution;
 
-import io.yardmaster.common.LiveOverrides;
-import java.util.Map;
 import static io.yardmaster.query.testing.Plans.compareColumn;
 import static io.yardmaster.query.testing.Plans.joinOnHub;
 import static io.yardmaster.query.testing.Plans.scanTable;
@@ -16,6 +14,7 @@ import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.cluster.proto.ScannedRows;
 import io.yardmaster.cluster.topology.ScanMeter;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.LiveOverrides;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
@@ -31,6 +30,7 @@ import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;

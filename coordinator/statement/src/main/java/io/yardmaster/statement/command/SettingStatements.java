@@ -3,10 +3,6 @@ package io.yardmaster.statement.command;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeString;
 
-import com.google.common.base.Ascii;
-import io.yardmaster.common.LiveOverrides;
-import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.sql.grammar.SqlParser.ResetGlobalVariablesContext;
 import io.yardmaster.sql.grammar.SqlParser.ResetSettingsContext;
 import io.yardmaster.sql.grammar.SqlParser.SetSettingsContext;

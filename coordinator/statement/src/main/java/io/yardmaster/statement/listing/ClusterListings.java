@@ -1,6 +1,5 @@
 package io.yardmaster.statement.listing;
 
-import io.yardmaster.sql.grammar.SqlParser.ShowSettingsContext;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -37,6 +36,7 @@ import io.yardmaster.sql.grammar.SqlParser.ShowNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowPartitionsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowReplicaDistributionContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowReplicasContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowSettingsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowStopSafetyContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTabletContext;
 import io.yardmaster.statement.definition.TablePrinter;

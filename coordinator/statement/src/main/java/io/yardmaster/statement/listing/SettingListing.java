@@ -1,6 +1,5 @@
 package io.yardmaster.statement.listing;
 
-import io.yardmaster.common.LiveOverrides;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;

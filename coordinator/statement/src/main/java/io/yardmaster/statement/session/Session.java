@@ -1,6 +1,5 @@
 package io.yardmaster.statement.session;
 
-import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
@@ -8,6 +7,7 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.ExplicitTransaction;
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.session;
 
-import java.util.function.Supplier;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeInt;
@@ -39,6 +38,7 @@ import io.yardmaster.statement.session.Session.TransactionMode;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** USE, SET, KILL and the transaction statements. */
@@ -70,7 +70,8 @@ public final class SessionStatements {
         }
         session.setDatabase(database);
       }
-      case SetVariablesContext set -> assignVariables(set, context.getText(), context, () -> new SettingChange(context));
+      case SetVariablesContext set ->
+          assignVariables(set, context.getText(), context, () -> new SettingChange(context));
       case SetTransactionContext set ->
           set.transactionMode()
               .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
@@ -100,9 +101,13 @@ public final class SessionStatements {
       checkValid(text.parameterCount() == 0, "A SET_VAR hint cannot have parameters");
       if (parser.parse(text, SqlParser::standaloneStatement).sessionStatement()
           instanceof SetVariablesContext set) {
-        assignVariables(set, text, context, () -> {
-          throw createUnsupportedError("A global variable in a SET_VAR hint");
-        });
+        assignVariables(
+            set,
+            text,
+            context,
+            () -> {
+              throw createUnsupportedError("A global variable in a SET_VAR hint");
+            });
       }
     }
   }
@@ -150,7 +155,9 @@ public final class SessionStatements {
       case AssignUserVariableContext user ->
           variables.withUserValue(
               decodeIdentifier(user.identifier()).toLowerCase(Locale.ROOT),
-              evaluator.evaluateConstant(context, trees.buildExpression(user.expression())).value());
+              evaluator
+                  .evaluateConstant(context, trees.buildExpression(user.expression()))
+                  .value());
       default -> assignSystemVariable((AssignSystemVariableContext) assignment, trees, context);
     };
   }
@@ -171,7 +178,8 @@ public final class SessionStatements {
 
   private SessionVariables assignSystemVariable(
       AssignSystemVariableContext assignment, SyntaxTreeBuilder trees, StatementContext context) {
-    SystemVariable variable = SystemVariables.getByName(removeScope(decodeVariableName(assignment)));
+    SystemVariable variable =
+        SystemVariables.getByName(removeScope(decodeVariableName(assignment)));
     String text = evaluateAssignedText(assignment, trees, context);
     return text == null
         ? context.getVariables().withoutSystemValue(variable)

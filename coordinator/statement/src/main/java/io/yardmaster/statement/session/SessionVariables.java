@@ -25,7 +25,10 @@ public final class SessionVariables {
   private final PMap<String, Object> userValues;
   private final ZoneId timeZone;
 
-  private SessionVariables(PMap<String, Object> globalValues, PMap<String, Object> systemValues, PMap<String, Object> userValues) {
+  private SessionVariables(
+      PMap<String, Object> globalValues,
+      PMap<String, Object> systemValues,
+      PMap<String, Object> userValues) {
     this.globalValues = globalValues;
     this.systemValues = systemValues;
     this.userValues = userValues;
@@ -39,7 +42,8 @@ public final class SessionVariables {
             SystemVariables.TIME_ZONE, settings.get(CoordinatorSettings.TIME_ZONE).getId())
         .withSystemValue(
             SystemVariables.QUERY_TIMEOUT,
-            Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds())).toGlobalValues();
+            Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds()))
+        .toGlobalValues();
   }
 
   public ZoneId getTimeZone() {
@@ -73,7 +77,9 @@ public final class SessionVariables {
 
   Object getValue(SystemVariable variable) {
     Object value = systemValues.get(variable.name());
-    return value != null ? value : globalValues.getOrDefault(variable.name(), variable.defaultValue());
+    return value != null
+        ? value
+        : globalValues.getOrDefault(variable.name(), variable.defaultValue());
   }
 
   /** Returns these global values after SET GLOBAL has assigned {@code textsByName}. */
@@ -100,7 +106,8 @@ public final class SessionVariables {
   }
 
   private SessionVariables toGlobalValues() {
-    return new SessionVariables(globalValues.plusAll(systemValues), HashTreePMap.empty(), userValues);
+    return new SessionVariables(
+        globalValues.plusAll(systemValues), HashTreePMap.empty(), userValues);
   }
 
   @Nullable Object getUserValue(String name) {
@@ -110,7 +117,9 @@ public final class SessionVariables {
   SessionVariables withSystemValue(SystemVariable variable, String text) {
     try {
       return new SessionVariables(
-          globalValues, systemValues.plus(variable.name(), variable.parser().parseValue(text)), userValues);
+          globalValues,
+          systemValues.plus(variable.name(), variable.parser().parseValue(text)),
+          userValues);
     } catch (IllegalArgumentException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,

@@ -36,7 +36,8 @@ public final class SettingChange {
     String key = Ascii.toLowerCase(name);
     if (key.equals(StatementSettings.QUERY_TIMEOUT.name())) {
       throw new YardmasterException(
-          ErrorCode.INVALID_SETTING, "Change query_timeout with SET GLOBAL query_timeout = seconds");
+          ErrorCode.INVALID_SETTING,
+          "Change query_timeout with SET GLOBAL query_timeout = seconds");
     }
     var _ = overrides.getSetting(key).parseLiveValue(text);
     command.getAssignedBuilder().putSettings(key, text.strip());

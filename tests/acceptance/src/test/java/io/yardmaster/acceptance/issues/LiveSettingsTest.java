@@ -1,7 +1,5 @@
 package io.yardmaster.acceptance.issues;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** ADMIN SET and SET GLOBAL, on a cluster that no other class uses. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -45,7 +45,9 @@ class LiveSettingsTest {
     second = testCluster.getCluster().getCoordinators().getLast();
     database =
         IssueDatabase.create(
-            first.client(), "CREATE TABLE t (k INT)" + IssueDatabase.ONE_BUCKET, "INSERT INTO t VALUES (1)");
+            first.client(),
+            "CREATE TABLE t (k INT)" + IssueDatabase.ONE_BUCKET,
+            "INSERT INTO t VALUES (1)");
   }
 
   @AfterEach
@@ -68,7 +70,10 @@ class LiveSettingsTest {
     assertThat(listLogLines("audit: ", "ADMIN SET ALL FRONTENDS CONFIG")).hasSize(1);
     assertThat(listLogLines("audit: ", "SET GLOBAL query_timeout = 77")).hasSize(1);
 
-    testCluster.getCluster().getCoordinators().forEach(member -> testCluster.getCluster().getProcess(member).kill());
+    testCluster
+        .getCluster()
+        .getCoordinators()
+        .forEach(member -> testCluster.getCluster().getProcess(member).kill());
     testCluster.getCluster().start();
 
     // The first statement passes a read barrier.
@@ -81,7 +86,8 @@ class LiveSettingsTest {
         "SET @@global.query_timeout = DEFAULT",
         "UNSET GLOBAL VARIABLE insert_timeout");
 
-    assertThat(database.executeSql(showMoves).getFirst()).startsWith("max_concurrent_moves|7|FILE|");
+    assertThat(database.executeSql(showMoves).getFirst())
+        .startsWith("max_concurrent_moves|7|FILE|");
     assertThat(database.executeSql("SELECT @@query_timeout, @@insert_timeout"))
         .containsExactly("900|14400");
   }
@@ -89,16 +95,26 @@ class LiveSettingsTest {
   @Test
   void refusesWholeStatementAndNamesTheCause() {
     String format = "ADMIN SET FRONTEND CONFIG ('audit_queries' = 'true', %s)";
-    assertRefused(format.formatted("'max_clones_per_node' = '0'"), "max_clones_per_node=0: expected an integer from 1");
-    assertRefused(format.formatted("'load_commit_timeout' = 30"), "load_commit_timeout=30: expected a duration");
-    assertRefused(format.formatted("'dead_node_grace_period' = '0s'"), "expected a duration above 0");
-    assertRefused(format.formatted("'disk_high_watermark_percent' = '900'"), "expected at most 100");
-    assertRefused(format.formatted("'rpc_address' = 'a:1'"), "rpc_address cannot change at runtime");
+    assertRefused(
+        format.formatted("'max_clones_per_node' = '0'"),
+        "max_clones_per_node=0: expected an integer from 1");
+    assertRefused(
+        format.formatted("'load_commit_timeout' = 30"),
+        "load_commit_timeout=30: expected a duration");
+    assertRefused(
+        format.formatted("'dead_node_grace_period' = '0s'"), "expected a duration above 0");
+    assertRefused(
+        format.formatted("'disk_high_watermark_percent' = '900'"), "expected at most 100");
+    assertRefused(
+        format.formatted("'rpc_address' = 'a:1'"), "rpc_address cannot change at runtime");
     assertRefused(format.formatted("'query_timeout' = '1s'"), "SET GLOBAL query_timeout");
-    assertRefused(format.formatted("'storage_token' = 'wJalrXU'"), "Unknown setting 'storage_token'");
+    assertRefused(
+        format.formatted("'storage_token' = 'wJalrXU'"), "Unknown setting 'storage_token'");
     assertRefused("ADMIN RESET FRONTEND CONFIG ('no_such')", "Unknown setting 'no_such'");
-    assertRefused("SET GLOBAL insert_timeout = 5, query_timeout = 0", "Cannot set query_timeout to '0'");
-    assertRefused("SET GLOBAL insert_timeout = 5, SESSION query_timeout = 0", "Cannot set query_timeout");
+    assertRefused(
+        "SET GLOBAL insert_timeout = 5, query_timeout = 0", "Cannot set query_timeout to '0'");
+    assertRefused(
+        "SET GLOBAL insert_timeout = 5, SESSION query_timeout = 0", "Cannot set query_timeout");
     assertRefused("SET GLOBAL autocommit = 0", "not supported for autocommit");
     assertRefused("SELECT /*+ SET_VAR(@@global.insert_timeout = 5) */ 1", "SET_VAR hint");
 
@@ -118,7 +134,8 @@ class LiveSettingsTest {
           "SET GLOBAL enable_result_cache = OFF, enable_profile = ON, max_execution_time = 400000");
       session.execute("SHOW BACKENDS");
 
-      assertThat(readText(session, "SELECT concat(@@enable_result_cache, '|', @@max_execution_time)"))
+      assertThat(
+              readText(session, "SELECT concat(@@enable_result_cache, '|', @@max_execution_time)"))
           .isEqualTo("0|500000");
       session.execute("SET max_execution_time = DEFAULT");
       assertThat(readText(session, "SELECT @@max_execution_time")).isEqualTo("400000");
@@ -140,7 +157,8 @@ class LiveSettingsTest {
         "ADMIN SET FRONTEND CONFIG ('audit_queries' = 'true', 'slow_query_threshold' = '1ms')",
         "SELECT 'after', count(*) FROM t",
         // It waits for 250 ms.
-        "SHOW STOP SAFETY FOR BACKEND '%s'".formatted(testCluster.getCluster().getNodes().getFirst().address()));
+        "SHOW STOP SAFETY FOR BACKEND '%s'"
+            .formatted(testCluster.getCluster().getNodes().getFirst().address()));
 
     assertThat(listLogLines("audit: ", "SELECT 'before'")).isEmpty();
     assertThat(listLogLines("audit: ", "SELECT 'after'")).hasSize(1);
@@ -183,7 +201,11 @@ class LiveSettingsTest {
   }
 
   private void assertRefused(String sql, String expectedMessage) {
-    assertThat(database.trySql(sql)).singleElement().asString().startsWith("ERROR").contains(expectedMessage);
+    assertThat(database.trySql(sql))
+        .singleElement()
+        .asString()
+        .startsWith("ERROR")
+        .contains(expectedMessage);
   }
 
   private List<String> listLogLines(String marker, String text) {

@@ -1,6 +1,5 @@
 package io.yardmaster.simulator.cluster;
 
-import io.yardmaster.common.LiveOverrides;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,6 +8,7 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.LiveOverrides;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
@@ -87,9 +87,11 @@ public final class CoordinatorHost extends Host {
         Master.start(
             new MasterEnvironment(
                 // Masters that differ in this setting mix both layouts in one table.
-                settings.withOverrides(overrides).with(
-                    MasterSettings.TABLET_VERSION_COUNTERS,
-                    String.valueOf(scheduler.drawBoolean(0.8))),
+                settings
+                    .withOverrides(overrides)
+                    .with(
+                        MasterSettings.TABLET_VERSION_COUNTERS,
+                        String.valueOf(scheduler.drawBoolean(0.8))),
                 process.createEventLoop(),
                 background,
                 random,

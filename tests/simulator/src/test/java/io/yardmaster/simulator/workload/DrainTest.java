@@ -1,6 +1,5 @@
 package io.yardmaster.simulator.workload;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
@@ -9,6 +8,7 @@ import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,9 @@ class DrainTest extends ScriptedFixture {
     List<NodeHost> nodes = Stream.generate(this::addNode).limit(6).toList();
     for (int index = 0; index < nodes.size(); index++) {
       Command.Builder tag = Command.newBuilder();
-      tag.getModifyNodesBuilder().addAddresses(nodes.get(index).getAddress()).setRack("r" + index / 2);
+      tag.getModifyNodesBuilder()
+          .addAddresses(nodes.get(index).getAddress())
+          .setRack("r" + index / 2);
       executeCommand(tag);
     }
     List<NodeHost> firstRack = nodes.subList(0, 2);
@@ -144,7 +146,8 @@ class DrainTest extends ScriptedFixture {
 
   private List<Long> countReplicasOfEachTablet(List<NodeHost> nodes) {
     return getPartition().layout().getTablets().stream()
-        .map(tablet -> tablet.replicas().stream().map(this::getHost).filter(nodes::contains).count())
+        .map(
+            tablet -> tablet.replicas().stream().map(this::getHost).filter(nodes::contains).count())
         .toList();
   }
 

@@ -7,8 +7,6 @@ import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
