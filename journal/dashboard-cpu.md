@@ -68,6 +68,25 @@ Pairs of clusters with one coordinator ran side by side for three minutes, each 
 **The options were not adopted.** They save 30 to 45 s once, and the compiled code then seems 1 to 4% slower. For a coordinator with five busy cores, that loss exceeds the saving within 15 minutes.
 With the defaults, the compilers take 0.9 cores for the first 80 s, and under 0.2 after 160 s, so a benchmark's warm-up should be that long.
 
+## Results
+
+One coordinator with 10 MB/s of mixed loads, 80 BI and 500 selective queries a second, and 10,000 changed rows a second among 3 million. Commit 205645f4 and the same with only these changes ran alternately, twice each,
+on a shared machine with a load average of 50 to 60. Each run verified 45,325 answers without a violation. CPU seconds in 25 s, after a warm-up of 65 s:
+
+| Work | Before | After |
+|---|---|---|
+| Compactions of views | 3.9, 3.4 | 1.5, 1.3 |
+| Adding changes to views, with their small merges | 3.4, 3.7 | 1.7, 1.6 |
+| Advancing keyed views | 5.7, 5.4 | 4.6, 4.5 |
+| Statements, with the advances that they run | 14.0, 13.5 | 12.6, 12.6 |
+| Parsing loads, which is unchanged | 2.5, 2.4 | 2.5, 2.1 |
+| **All threads but the compilers** | **40.7, 39.4** | **35.0, 33.6** |
+| BI queries, p50 / p99 in ms | 6 / 60, 5 / 42 | 8 / 83, 6 / 52 |
+
+**The aim was to halve the CPU time, and it fell by 14%.** Merges cost under half, but keyed views only 19% less: at this size their reads are a minority of their work, beside joins and the outer views.
+Latency was higher in both later runs. The machine's load may explain that, since one pair of runs with three coordinators, on 12 reserved cores and with most of the changes, had 11 / 141 before and 8 / 97 after.
+No run on an idle machine has decided it.
+
 ## What remains
 
 - **Both owners maintain every view.** A standby that keeps only deltas or arrangements would halve the maintenance, but answers late after a failover.
