@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 final class AnalysisCollector {
   private static final int MAX_SLOW_NODE_COUNT = 200;
   private static final int MAX_STATEMENT_COUNT = 10;
+  private static final int MAX_STATEMENT_LENGTH = 300;
 
   /** A statement that is costly overall is among the costlier ones of each coordinator. */
   private static final int MAX_STATEMENT_COUNT_PER_COORDINATOR = 50;
@@ -157,7 +158,7 @@ final class AnalysisCollector {
 
   private static Analysis.StatementRow describeStatement(StatementActivity row) {
     return new Analysis.StatementRow(
-        row.getText(),
+        Ascii.truncate(row.getText(), MAX_STATEMENT_LENGTH, "..."),
         row.getUser(),
         row.getRuns().getCount(),
         (double) row.getRuns().getTotalMicros() / 1_000,

@@ -9,9 +9,10 @@ const MAX_PERIOD_COUNT = 12;
 
 export const EMPTY_ANALYSIS = { slowNodes: [], nodeMillis: {}, minutes: [], tables: [], statements: [] };
 
+/** The list of a slow node's tables has a limit. */
 function formatTables(names) {
   const omittedCount = names.length - MAX_NAMED_TABLE_COUNT;
-  return names.slice(0, MAX_NAMED_TABLE_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+  return names.slice(0, MAX_NAMED_TABLE_COUNT).join(", ") + (omittedCount > 0 ? ` and at least ${omittedCount} more` : "");
 }
 
 function formatAge(seconds) {

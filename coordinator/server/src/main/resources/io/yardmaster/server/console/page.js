@@ -1,8 +1,11 @@
 // Formats values and updates the page. Text from the cluster enters it only as textContent.
+const SMALL_NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
+const LARGE_NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
 export const find = (selector) => document.querySelector(selector);
 export const setText = (selector, text) => updateText(find(selector), text);
 export const formatTime = (millis) => new Date(millis).toLocaleString("sv");
-export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
+export const formatNumber = (value) => (value < 100 ? SMALL_NUMBER_FORMAT : LARGE_NUMBER_FORMAT).format(value);
 export const formatOptional = (value, format) => (value == null ? "–" : format(value));
 
 export function formatMillis(millis) {

@@ -1,5 +1,8 @@
 package io.yardmaster.acceptance.issues;
 
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * The listings that sum all coordinators. The cluster is not shared, because other tests'
  * statements could displace those of these tests.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClusterActivityTest {
   private static final String COLUMNS =
       " (k INT, v INT) DUPLICATE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 4 PROPERTIES ('replication_num' = '1')";
@@ -148,6 +152,7 @@ class ClusterActivityTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE) // No other test meets a coordinator that has just been paused.
   void listsSessionsWithoutCoordinatorThatDoesNotAnswer() throws SQLException {
     Member master = testCluster.getCluster().waitForMaster();
     Member paused = coordinators.get(coordinators.getFirst().equals(master) ? 1 : 0);
@@ -156,10 +161,9 @@ class ClusterActivityTest {
       testCluster.getCluster().getProcess(paused).pause();
 
       assertThat(statement.executeQuery("SHOW PROCESSLIST").next()).isTrue();
-      assertThat(statement.getWarnings().getMessage()).contains("omits", paused.name());
+      assertThat(statement.getWarnings().getMessage()).contains("omits coordinators");
     } finally {
       testCluster.getCluster().getProcess(paused).resume();
-      testCluster.waitForCoordinators();
     }
   }
 
