@@ -31,15 +31,22 @@ final class ExecutionProfile {
     cacheUses.put(gather, new CacheUse(mode, sources));
   }
 
-  /** Returns why one of the stages has scanned, or an empty string if none has. */
+  /**
+   * Returns why one of the stages has scanned, or an empty string if none has. A stage that the
+   * cache cannot maintain takes precedence, because its user can change it.
+   */
   String getScanReason() {
+    String missReason = "";
     for (CacheUse use : cacheUses.values()) {
       String reason = use.mode().getScanReason(use.sources());
       if (!reason.isEmpty()) {
-        return reason;
+        if (!(use.mode() instanceof CacheMode.Incremental)) {
+          return reason;
+        }
+        missReason = reason;
       }
     }
-    return "";
+    return missReason;
   }
 
   void addOperator(PhysicalPlan node, PlanNodeOperator operator) {

@@ -1,8 +1,5 @@
 package io.yardmaster.acceptance.issues;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +12,10 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /**
  * The listings that sum all coordinators. The cluster is not shared, because other tests'
