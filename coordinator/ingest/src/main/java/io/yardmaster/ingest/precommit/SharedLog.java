@@ -5,6 +5,7 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.CommitPermit;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.PartitionGuard;
@@ -158,7 +159,7 @@ final class SharedLog {
         PrecommitRedoLogWriter.createChunk(logPartitionId, rows),
         List.of(),
         CommitOptions.UNCONDITIONAL,
-        CompletableFuture.allOf(),
+        CommitPermit.GRANTED,
         deadlineNanos);
   }
 

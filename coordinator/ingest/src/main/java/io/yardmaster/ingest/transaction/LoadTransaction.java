@@ -54,8 +54,7 @@ public final class LoadTransaction {
   private final @Nullable PrecommitRedoLogWriter redoLog;
   private WriteEffects effects = WriteEffects.NONE;
 
-  /** Completes on the event loop. */
-  private CompletableFuture<Void> commitPermit = CompletableFuture.allOf();
+  private CommitPermit commitPermit = CommitPermit.GRANTED;
 
   private List<JobUpdate> jobUpdates = List.of();
   private int chunkCount;
@@ -117,8 +116,6 @@ public final class LoadTransaction {
 
   /**
    * Commits the rows of several loads in one new transaction. Never throws.
-   *
-   * @param commitPermit delays the commit, but not the writes; its failure aborts the transaction
    */
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
@@ -126,7 +123,7 @@ public final class LoadTransaction {
       Chunk rows,
       List<LoadLabel> labels,
       CommitOptions options,
-      CompletableFuture<Void> commitPermit,
+      CommitPermit commitPermit,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema, options.twoPhase())
         .thenComposeAsync(
@@ -171,7 +168,7 @@ public final class LoadTransaction {
     return abortOnFailure(
         sendChunk(lastChunk, /* last= */ true, deadlineNanos)
             .thenCompose(_ -> writer.awaitMajority())
-            .thenCompose(_ -> commitPermit)
+            .thenCompose(_ -> commitPermit.requestPermit())
             .thenCompose(_ -> backUpAndCommit(() -> createCommit(labels, options), deadlineNanos)));
   }
 

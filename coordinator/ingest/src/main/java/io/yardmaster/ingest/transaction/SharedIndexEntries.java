@@ -53,7 +53,7 @@ public record SharedIndexEntries(IndexWrites indexWrites, CompletableFuture<Void
             Chunk.Rows.ofEntries(writes),
             /* labels= */ List.of(),
             CommitOptions.UNCONDITIONAL,
-            /* commitPermit= */ CompletableFuture.allOf(),
+            CommitPermit.GRANTED,
             deadlineNanos)
         .thenCompose(SharedIndexEntries::awaitVisibility)
         .thenRunAsync(() -> {}, context.loop())
