@@ -71,7 +71,6 @@ final class FakeMaster implements MasterClient, MetadataView {
   final List<Abort> aborts = new ArrayList<>();
   final List<Long> pinnedPartitionIds = new ArrayList<>();
   boolean answersCommits = true;
-  long commitDelayMillis = 2;
   boolean publishes = true;
   boolean hidesLabels;
 
@@ -230,7 +229,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   @Override
   public CompletableFuture<Outcome> commit(Commit commit, Duration timeout) {
     return answersCommits
-        ? loop.supplyLater(commitDelayMillis, () -> decideCommit(commit))
+        ? loop.supplyLater(2, () -> decideCommit(commit))
         : loop.supplyLater(
             timeout.toMillis(),
             () -> {

@@ -31,19 +31,6 @@ class OverlappingGroupsTest {
   }
 
   @Test
-  void groupWritesWhileItsPredecessorCommits() {
-    setReplyDelay(10);
-    cluster.master.commitDelayMillis = 10;
-    submitLoad("first");
-    loop.advanceMillis(1);
-
-    submitLoad("second");
-    loop.advanceMillis(30);
-
-    assertThat(listCommittedLabels()).containsExactly("first", "second");
-  }
-
-  @Test
   void overlappingGroupsStayWithinMergeRateOfReplica() {
     setReplyDelay(200);
 

@@ -221,9 +221,6 @@ public final class GroupCommitter implements LoadCommitter {
     if (!running.getPredecessorsFinished().isDone()) {
       overlappingGroups.increment();
     }
-    running
-        .getWritten()
-        .thenRunAsync(() -> startDueGroups(group.getSchema().tableId()), context.loop());
     GroupWriter writer = new GroupWriter(context, lookup, running);
     writer
         .commitGroup(sharedEntries)

@@ -135,7 +135,8 @@ final class GroupWriter {
         chunk.sourceBatches().values().stream().mapToLong(PagedBatch::getRowCount).sum(),
         omittedRowCount);
     List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();
-    return LoadTransaction.commitRows(context, schema, chunk, labels, options, () -> { running.markWritten(); return commitPermit; }, deadlineNanos);
+    return LoadTransaction.commitRows(
+        context, schema, chunk, labels, options, commitPermit, deadlineNanos);
   }
 
   /** Without its own partitions, a load would count as removed with those of another load. */

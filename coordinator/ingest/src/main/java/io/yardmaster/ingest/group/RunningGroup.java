@@ -15,7 +15,6 @@ final class RunningGroup {
   private final long startNanos;
   private final long inFlightBytes;
   private final CompletableFuture<Void> predecessorsFinished;
-  private final CompletableFuture<Void> written = new CompletableFuture<>();
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private volatile boolean exclusive;
 
@@ -52,15 +51,6 @@ final class RunningGroup {
   /** Fails if a predecessor's loads are written again, which this group must not overtake. */
   CompletableFuture<Void> getPredecessorsFinished() {
     return predecessorsFinished;
-  }
-
-  /** Completes when a majority of each tablet has its rows, so that only the commit remains. */
-  CompletableFuture<Void> getWritten() {
-    return written;
-  }
-
-  void markWritten() {
-    written.complete(null);
   }
 
   /** Keeps later groups of its partitions from starting. Thread-safe. */

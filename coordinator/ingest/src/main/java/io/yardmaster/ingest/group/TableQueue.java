@@ -127,8 +127,7 @@ final class TableQueue {
   /** Returns how much longer {@code group} waits before it overlaps the running groups. */
   long getOverlapDelayNanos(LoadGroup group, long nowNanos) {
     List<RunningGroup> predecessors = listPredecessors(group);
-    boolean followsOnlyCommit = predecessors.size() == 1 && predecessors.getFirst().getWritten().isDone();
-    return predecessors.isEmpty() || followsOnlyCommit || group.isFull()
+    return predecessors.isEmpty() || group.isFull()
         ? 0
         : predecessors.getLast().getStartNanos() + OVERLAP_INTERVAL_NANOS - nowNanos;
   }

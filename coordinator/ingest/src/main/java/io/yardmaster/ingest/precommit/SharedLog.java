@@ -5,7 +5,6 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.CommitOptions;
-import io.yardmaster.ingest.transaction.CommitPermit;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.PartitionGuard;
@@ -159,7 +158,7 @@ final class SharedLog {
         PrecommitRedoLogWriter.createChunk(logPartitionId, rows),
         List.of(),
         CommitOptions.UNCONDITIONAL,
-        CommitPermit.GRANTED,
+        CompletableFuture.allOf(),
         deadlineNanos);
   }
 

@@ -54,7 +54,8 @@ public final class LoadTransaction {
   private final @Nullable PrecommitRedoLogWriter redoLog;
   private WriteEffects effects = WriteEffects.NONE;
 
-  private CommitPermit commitPermit = CommitPermit.GRANTED;
+  /** Completes on the event loop. */
+  private CompletableFuture<Void> commitPermit = CompletableFuture.allOf();
 
   private List<JobUpdate> jobUpdates = List.of();
   private int chunkCount;
@@ -116,6 +117,8 @@ public final class LoadTransaction {
 
   /**
    * Commits the rows of several loads in one new transaction. Never throws.
+   *
+   * @param commitPermit delays the commit, but not the writes; its failure aborts the transaction
    */
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
@@ -123,7 +126,7 @@ public final class LoadTransaction {
       Chunk rows,
       List<LoadLabel> labels,
       CommitOptions options,
-      CommitPermit commitPermit,
+      CompletableFuture<Void> commitPermit,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema, options.twoPhase())
         .thenComposeAsync(
@@ -168,7 +171,7 @@ public final class LoadTransaction {
     return abortOnFailure(
         sendChunk(lastChunk, /* last= */ true, deadlineNanos)
             .thenCompose(_ -> writer.awaitMajority())
-            .thenCompose(_ -> commitPermit.requestPermit())
+            .thenCompose(_ -> commitPermit)
             .thenCompose(_ -> backUpAndCommit(() -> createCommit(labels, options), deadlineNanos)));
   }
 

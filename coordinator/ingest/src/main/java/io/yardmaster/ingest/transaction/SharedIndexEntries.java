@@ -53,7 +53,7 @@ public record SharedIndexEntries(IndexWrites indexWrites, CompletableFuture<Void
             Chunk.Rows.ofEntries(writes),
             /* labels= */ List.of(),
             CommitOptions.UNCONDITIONAL,
-            CommitPermit.GRANTED,
+            /* commitPermit= */ CompletableFuture.allOf(),
             deadlineNanos)
         .thenCompose(SharedIndexEntries::awaitVisibility)
         .thenRunAsync(() -> {}, context.loop())
