@@ -98,7 +98,7 @@ that of point queries is 17 instead of 15 ms. The coordinators use 17% more CPU 
 | 0.3.0 | 2.7 | 0.5 | 1.4 | 3.5 | 3.6 | 4.9 | 5.2 |
 | 6605d0bc | 3.5 | 0.5 | 1.5 | 4.2 | 3.8 | 5.4 | 5.6 |
 
-No single phase has the loss, and **nothing was fixed.** There are two suspects.
+No single phase has the loss, and **nothing was fixed.** There were two suspects, which [later runs](small-load-latency.md) examined.
 
 - **More code for each request.** Each build had one CPU profile of 50 s, on 9 nodes and 12 cores of a shared machine. The release's run was overloaded, so the figures are only hints.
   `StreamLoader` had 1,171 samples against 807, and statements 3,284 against 2,696, of about 10,000 on the workers. The additions are all small: `StageViews.analyzeStage` 163, `LookUpPlanner` 130, `KeyedSubplans` 107,
