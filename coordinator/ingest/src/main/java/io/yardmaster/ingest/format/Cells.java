@@ -42,6 +42,11 @@ public final class Cells {
     return getKind(cell) > NULL;
   }
 
+  /** Returns {@link #hasValue} as 1 or 0, without a branch. */
+  static long getValidityBit(long cell) {
+    return ((long) NULL - getKind(cell)) >>> (Long.SIZE - 1);
+  }
+
   public static int getOffset(long cell) {
     return (int) (cell >>> Integer.SIZE);
   }

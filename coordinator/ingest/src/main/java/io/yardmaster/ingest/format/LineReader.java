@@ -251,6 +251,18 @@ final class LineReader {
     input.position = end + delimiterLength;
     endsWithCr = acceptsCrlf && !isTruncated && lineLength > 0 && bytes[end - 1] == '\r';
     end -= endsWithCr ? 1 : 0;
-    wellFormed &= (seenBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(bytes, start, end - start);
+    wellFormed &= (seenBits & Words.HIGH_BITS) == 0 || isWellFormed(bytes, start, end);
+  }
+
+  /** Validates only the runs of non-ASCII bytes, each of which has only whole characters. */
+  private static boolean isWellFormed(byte[] bytes, int start, int end) {
+    for (int index = Words.findHighBit(bytes, start, end, /* isSet= */ true); index < end; ) {
+      int runEnd = Words.findHighBit(bytes, index, end, /* isSet= */ false);
+      if (!Utf8.isWellFormed(bytes, index, runEnd - index)) {
+        return false;
+      }
+      index = Words.findHighBit(bytes, runEnd, end, /* isSet= */ true);
+    }
+    return true;
   }
 }

@@ -5,11 +5,13 @@ import io.yardmaster.engine.vector.ColumnDecoder;
 import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The texts of one column, as {@linkplain Cells cells} in a padded array. */
 public final class TextColumn {
+  /** Copying this much of the padded arrays keeps a value's length from causing a misprediction. */
+  private static final int MIN_COPY_BYTES = 32;
+
   private final byte[] bytes;
   private final long[] cells;
   private final int firstIndex;
@@ -64,29 +66,32 @@ public final class TextColumn {
    * VectorBuilder} has no other way to append many strings at once.
    */
   public Vector toVector() {
-    int byteCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      byteCount += Cells.getLength(getCell(row));
-    }
-    int offsetsOffset = Math.ceilDiv(rowCount, Byte.SIZE);
+    int offsetsOffset = Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES;
     int valuesOffset = offsetsOffset + (rowCount + 1) * Integer.BYTES;
     encoded.length = 0;
-    encoded.reserveBytes(valuesOffset + byteCount);
-    encoded.length = valuesOffset;
+    encoded.reserveBytes(valuesOffset);
     byte[] data = encoded.bytes;
-    Arrays.fill(data, 0, offsetsOffset + Integer.BYTES, (byte) 0);
+    Words.writeInt(data, offsetsOffset, 0);
+    int position = valuesOffset;
     int valueCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long cell = getCell(row);
-      int validityBit = Cells.hasValue(cell) ? 1 : 0;
-      valueCount += validityBit;
-      data[row >>> 3] |= (byte) (validityBit << (row & 7));
-      encoded.appendWords(bytes, Cells.getOffset(cell), Cells.getLength(cell));
-      LittleEndian.write(
-          data,
-          offsetsOffset + (row + 1) * Integer.BYTES,
-          Integer.BYTES,
-          encoded.length - valuesOffset);
+    for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+      long validity = 0;
+      for (int row = firstRow; row < Math.min(rowCount, firstRow + Long.SIZE); row++) {
+        long cell = getCell(row);
+        int length = Cells.getLength(cell);
+        if (length > data.length - Words.PADDING_BYTES - position) {
+          encoded.length = position;
+          encoded.reserveBytes(length);
+          data = encoded.bytes;
+        }
+        validity |= Cells.getValidityBit(cell) << row;
+        System.arraycopy(bytes, Cells.getOffset(cell), data, position, Math.max(length, MIN_COPY_BYTES));
+        position += length;
+        Words.writeInt(
+            data, offsetsOffset + (row + 1) * Integer.BYTES, position - valuesOffset);
+      }
+      Words.writeWord(data, firstRow / Byte.SIZE, validity);
+      valueCount += Long.bitCount(validity);
     }
     VectorBuilder strings = new VectorBuilder(Types.STRING, rowCount);
     int validityOffset = valueCount == rowCount ? ColumnDecoder.NO_VALIDITY : 0;

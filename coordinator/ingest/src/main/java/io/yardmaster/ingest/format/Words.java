@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.format;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.yardmaster.engine.vector.LittleEndian;
 
 /**
@@ -14,14 +17,24 @@ public final class Words {
   public static final long HIGH_BITS = 0x8080808080808080L;
   public static final long ZERO_DIGITS = LOW_BITS * '0';
 
+  // All callers of LittleEndian.write share one profile, so C2 does not inline its rarer widths.
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Words() {}
 
   public static long readWord(byte[] bytes, int offset) {
     return LittleEndian.readLong(bytes, offset);
   }
 
-  static void writeWord(byte[] bytes, int offset, long word) {
-    LittleEndian.write(bytes, offset, Long.BYTES, word);
+  public static void writeWord(byte[] bytes, int offset, long word) {
+    LONGS.set(bytes, offset, word);
+  }
+
+  public static void writeInt(byte[] bytes, int offset, int value) {
+    INTS.set(bytes, offset, value);
   }
 
   static long repeatByte(int value) {
@@ -55,6 +68,18 @@ public final class Words {
       long others = matchBelow(readWord(bytes, index) ^ ZERO_DIGITS, 10) ^ HIGH_BITS;
       if (others != 0) {
         return Math.min(index + findFirstLane(others), end);
+      }
+    }
+    return end;
+  }
+
+  /** Returns the index of the first such byte from {@code start}, or {@code end}. */
+  static int findHighBit(byte[] bytes, int start, int end, boolean isSet) {
+    long inversion = isSet ? 0 : HIGH_BITS;
+    for (int index = start; index < end; index += Long.BYTES) {
+      long lanes = (readWord(bytes, index) ^ inversion) & HIGH_BITS;
+      if (lanes != 0) {
+        return Math.min(index + findFirstLane(lanes), end);
       }
     }
     return end;

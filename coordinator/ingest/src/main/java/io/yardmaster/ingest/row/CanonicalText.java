@@ -12,13 +12,12 @@ import io.yardmaster.protocol.TypeKind;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
-import java.time.Year;
 import java.time.ZoneId;
 
 /**
  * Parses the usual spellings of numbers, booleans and times from padded bytes, without an object
  * for each value. It accepts a subset of what {@link ColumnValues} does, with the same results, and
- * refuses nothing: that class decides the rest.
+ * refuses nothing: that class decides the rest. Not thread-safe.
  */
 final class CanonicalText {
   static final long UNPARSED = Long.MIN_VALUE;
@@ -35,9 +34,11 @@ final class CanonicalText {
   private static final int MAX_EXPONENT_LENGTH = "e-308".length();
 
   private static final long LOWER_CASE_BITS = Words.LOW_BITS * 0x20;
+  private static final long POINT_DIGITS = (Words.LOW_BITS * '.') ^ Words.ZERO_DIGITS;
   private static final long TRUE_WORD = toWord("true");
   private static final long FALSE_WORD = toWord("false");
   private static final long MONTH_TEMPLATE = toWord("0000-00-");
+  private static final long EPOCH_MONTH_DIGITS = toWord("1970-01-") ^ MONTH_TEMPLATE;
   private static final long MONTH_SEPARATORS = toWord("\0\0\0\0\177\0\0\177");
   private static final long TIME_TEMPLATE = toWord("00:00:00");
   private static final long TIME_SEPARATORS = toWord("\0\0\177\0\0\177\0\0");
@@ -48,10 +49,22 @@ final class CanonicalText {
   private final int datetimePrecision;
   private final ZoneId timeZone;
 
+  /** The lane of the point in a right-aligned word with {@link #scale} decimals; 0 without one. */
+  private final long pointMask;
+
+  /** The year and month of the last date, as {@link #parseDays} reads them. */
+  private long lastMonthDigits = EPOCH_MONTH_DIGITS;
+
+  /** The day before the first of that month. */
+  private long lastMonthBaseDay = -1;
+
+  private int lastMonthLength = Month.JANUARY.maxLength();
+
   /** {@code timeZone} is that to which a time with an offset is converted. */
   CanonicalText(DataType type, int datetimePrecision, ZoneId timeZone) {
     kind = type.getKind();
     scale = type.getScale();
+    pointMask = scale > 0 && scale < Long.BYTES - 1 ? 0xFFL << (Long.BYTES - 1 - scale) * Byte.SIZE : 0;
     maxMagnitude = Types.getMaxLong(type);
     this.datetimePrecision = datetimePrecision;
     this.timeZone = timeZone;
@@ -81,12 +94,32 @@ final class CanonicalText {
   }
 
   private long parseExactNumber(byte[] bytes, int start, int end) {
-    int signLength = bytes[start] == '-' ? 1 : 0;
-    long magnitude = parseUnscaled(bytes, start + signLength, end);
+    // No branch depends on the sign, which is unpredictable.
+    int signLength = ((Byte.toUnsignedInt(bytes[start]) ^ '-') - 1) >>> (Integer.SIZE - 1);
+    long magnitude = parseShortUnscaled(bytes, start + signLength, end);
+    if (magnitude < 0) {
+      magnitude = parseUnscaled(bytes, start + signLength, end);
+    }
     if (magnitude < 0 || magnitude > maxMagnitude) {
       return UNPARSED;
     }
-    return signLength == 1 ? -magnitude : magnitude;
+    return (magnitude ^ -signLength) + signLength;
+  }
+
+  /** Like {@link #parseUnscaled}, but only for one word that has exactly {@link #scale} decimals. */
+  private long parseShortUnscaled(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length > Long.BYTES || length <= (scale == 0 ? 0 : scale + 1)) {
+      return -1;
+    }
+    // The last byte moves to the last lane, and zeros precede the first.
+    long digits = readDigits(bytes, start) << (Long.SIZE - Byte.SIZE * length);
+    digits ^= pointMask & POINT_DIGITS;
+    if (!matchesTemplate(digits, pointMask)) {
+      return -1;
+    }
+    long integerMask = scale == 0 ? 0 : Long.lowestOneBit(pointMask) - 1;
+    return combineDigits((digits & integerMask) << Byte.SIZE | (digits & ~integerMask));
   }
 
   /** Returns a negative number unless the text is digits, with a fraction only in a DECIMAL. */
@@ -255,21 +288,30 @@ final class CanonicalText {
     return (hours * 60L + minutes) * (bytes[start] == '-' ? -60 : 60);
   }
 
-  private static long parseDays(byte[] bytes, int start) {
+  private long parseDays(byte[] bytes, int start) {
     long digits = Words.readWord(bytes, start) ^ MONTH_TEMPLATE;
     long dayDigits = readDigits(bytes, start + Long.BYTES) & Words.maskBytes(2);
+    int day = getLane(combinePairs(dayDigits), 0);
+    boolean isValid =
+        (digits == lastMonthDigits || trySetLastMonth(digits))
+            && matchesTemplate(dayDigits, 0)
+            && day >= 1
+            && day <= lastMonthLength;
+    return isValid ? lastMonthBaseDay + day : UNPARSED;
+  }
+
+  private boolean trySetLastMonth(long digits) {
     long pairs = combinePairs(digits);
     int year = getLane(pairs, 0) * 100 + getLane(pairs, 2);
     int month = getLane(pairs, 5);
-    int day = getLane(combinePairs(dayDigits), 0);
-    boolean isValid =
-        matchesTemplate(digits, MONTH_SEPARATORS)
-            && matchesTemplate(dayDigits, 0)
-            && month >= 1
-            && month <= 12
-            && day >= 1
-            && (day <= 28 || day <= Month.of(month).length(Year.isLeap(year)));
-    return isValid ? LocalDate.of(year, month, day).toEpochDay() : UNPARSED;
+    if (!matchesTemplate(digits, MONTH_SEPARATORS) || month < 1 || month > 12) {
+      return false;
+    }
+    LocalDate firstDay = LocalDate.of(year, month, 1);
+    lastMonthDigits = digits;
+    lastMonthBaseDay = firstDay.toEpochDay() - 1;
+    lastMonthLength = firstDay.lengthOfMonth();
+    return true;
   }
 
   /**

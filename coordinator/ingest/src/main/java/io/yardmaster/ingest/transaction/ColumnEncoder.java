@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.ingest.format.Words;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.LittleEndian;
@@ -8,8 +11,6 @@ import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ColumnVector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,8 +28,8 @@ final class ColumnEncoder {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record RowTargets(int[][] outputs, int[][] outputRows, int[] rowCounts) {}
 
-  /** A string of up to this length is copied as two words, which costs less than an exact copy. */
-  private static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
+  /** Copying this much where possible keeps a string's length from causing a misprediction. */
+  private static final int MIN_COPY_BYTES = 32;
 
   private final Vector[] pages;
   private final RowTargets targets;
@@ -119,10 +120,15 @@ final class ColumnEncoder {
     }
     int[] writtenLengths = new int[buffers.length];
     for (int page = 0; page < pages.length; page++) {
-      if (isString) {
+      if (isString && buffers.length == 1) {
+        writtenLengths[0] =
+            appendStrings(page, buffers[0], valueStarts[0], offsetStarts[0], writtenLengths[0]);
+      } else if (isString) {
         scatterStrings(page, buffers, valueStarts, offsetStarts, writtenLengths);
       } else if (width > Long.BYTES || type.getKind() == TypeKind.FLOAT) {
         scatterConvertedSlots(page, buffers, valueStarts);
+      } else if (buffers.length == 1) {
+        appendSlots(page, buffers[0], valueStarts[0]);
       } else {
         scatterSlots(page, buffers, valueStarts);
       }
@@ -175,6 +181,53 @@ final class ColumnEncoder {
     }
   }
 
+  /** For a single output. Copies adjacent strings together, and returns the new written length. */
+  private int appendStrings(
+      int page, byte[] buffer, int valueStart, int offsetStart, int previousLength) {
+    Vector strings = pages[page];
+    byte[] source = strings.getStringBytes();
+    int offsetPosition = offsetStart + (getFirstOutputRow(page) + 1) * Integer.BYTES;
+    int writtenLength = previousLength;
+    // The source bytes from runStart to runEnd are counted in writtenLength, but not yet copied.
+    int runStart = 0;
+    int runEnd = 0;
+    for (int row = 0; row < strings.size(); row++) {
+      int length = strings.getStringLength(row);
+      // The offset of an empty string is arbitrary. The product avoids a branch on NULL.
+      if ((long) (strings.getStringOffset(row) - runEnd) * length != 0) {
+        copyRun(source, runStart, runEnd, buffer, valueStart + writtenLength);
+        runStart = strings.getStringOffset(row);
+        runEnd = runStart;
+      }
+      runEnd += length;
+      writtenLength += length;
+      Words.writeInt(
+          buffer, offsetPosition + row * Integer.BYTES, writtenLength);
+    }
+    copyRun(source, runStart, runEnd, buffer, valueStart + writtenLength);
+    return writtenLength;
+  }
+
+  private static void copyRun(byte[] source, int start, int end, byte[] target, int targetEnd) {
+    System.arraycopy(source, start, target, targetEnd - (end - start), end - start);
+  }
+
+  /** For a single output. */
+  private void appendSlots(int page, byte[] buffer, int valueStart) {
+    long[] slots = pages[page].getSlots();
+    int rowCount = pages[page].size();
+    int slotWidth = width;
+    int start = valueStart + getFirstOutputRow(page) * slotWidth;
+    for (int row = 0; row < rowCount; row++) {
+      writeSlot(buffer, start + row * slotWidth, slotWidth, slots[row]);
+    }
+  }
+
+  private int getFirstOutputRow(int page) {
+    int[] outputRows = targets.outputRows()[page];
+    return outputRows.length == 0 ? 0 : outputRows[0];
+  }
+
   private void scatterStrings(
       int page, byte[][] buffers, int[] valueStarts, int[] offsetStarts, int[] writtenLengths) {
     Vector strings = pages[page];
@@ -189,27 +242,20 @@ final class ColumnEncoder {
       int length = strings.getStringLength(row);
       int writtenLength = writtenLengths[output];
       int position = valueStarts[output] + writtenLength;
-      if (length > SHORT_STRING_BYTES
-          || sourceOffset > source.length - SHORT_STRING_BYTES
-          || writtenLength > lengths[output] - SHORT_STRING_BYTES) {
-        System.arraycopy(source, sourceOffset, buffer, position, length);
-      } else {
-        // The output's later strings overwrite the excess.
-        copyWord(source, sourceOffset, buffer, position);
-        copyWord(source, sourceOffset + Long.BYTES, buffer, position + Long.BYTES);
-      }
+      // The output's later strings overwrite the excess.
+      int roomBytes = Math.min(source.length - sourceOffset, lengths[output] - writtenLength);
+      System.arraycopy(
+          source,
+          sourceOffset,
+          buffer,
+          position,
+          Math.max(length, Math.min(roomBytes, MIN_COPY_BYTES)));
       writtenLengths[output] = writtenLength + length;
-      LittleEndian.write(
+      Words.writeInt(
           buffer,
           offsetStarts[output] + (outputRows[row] + 1) * Integer.BYTES,
-          Integer.BYTES,
           writtenLength + length);
     }
-  }
-
-  private static void copyWord(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
-    LittleEndian.write(
-        target, targetOffset, Long.BYTES, LittleEndian.readLong(source, sourceOffset));
   }
 
   private void scatterSlots(int page, byte[][] buffers, int[] valueStarts) {
@@ -219,11 +265,20 @@ final class ColumnEncoder {
     int slotWidth = width;
     for (int row = 0; row < outputs.length; row++) {
       int output = outputs[row];
-      LittleEndian.write(
-          buffers[output],
-          valueStarts[output] + outputRows[row] * slotWidth,
-          slotWidth,
-          slots[row]);
+      writeSlot(
+          buffers[output], valueStarts[output] + outputRows[row] * slotWidth, slotWidth, slots[row]);
+    }
+  }
+
+  private static void writeSlot(byte[] buffer, int offset, int width, long slot) {
+    if (width == Long.BYTES) {
+      Words.writeWord(buffer, offset, slot);
+    } else if (width == Integer.BYTES) {
+      Words.writeInt(buffer, offset, (int) slot);
+    } else {
+      // For one byte, the second store replaces the first.
+      buffer[offset + width - 1] = (byte) (slot >> Byte.SIZE);
+      buffer[offset] = (byte) slot;
     }
   }
 
@@ -236,11 +291,10 @@ final class ColumnEncoder {
       byte[] buffer = buffers[outputs[row]];
       int offset = valueStarts[outputs[row]] + outputRows[row] * width;
       if (width == Float.BYTES) {
-        LittleEndian.write(
-            buffer, offset, width, Float.floatToIntBits((float) column.getDouble(row)));
+        Words.writeInt(buffer, offset, Float.floatToIntBits((float) column.getDouble(row)));
       } else {
-        LittleEndian.write(buffer, offset, Long.BYTES, column.getLong(row));
-        LittleEndian.write(buffer, offset + Long.BYTES, Long.BYTES, column.getHighWord(row));
+        Words.writeWord(buffer, offset, column.getLong(row));
+        Words.writeWord(buffer, offset + Long.BYTES, column.getHighWord(row));
       }
     }
   }

@@ -3,6 +3,12 @@ package io.yardmaster.ingest.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.type.Types;
+import com.google.common.primitives.Bytes;
+import com.google.common.base.Utf8;
 import com.google.common.base.Splitter;
 import io.yardmaster.ingest.format.InputFormat.QuoteHandling;
 import io.yardmaster.ingest.format.InputFormat.Quoting;
@@ -48,6 +54,36 @@ class CsvPropertyTest {
       assertThat(split.rows).as("seed=%d", seed).isEqualTo(whole.rows);
       assertThat(split.rejections).as("seed=%d", seed).isEqualTo(whole.rejections);
       assertThat(split.failure).as("seed=%d", seed).isEqualTo(whole.failure);
+    }
+  }
+
+  @Test
+  void rejectsExactlyTheLinesThatAreNotUtf8() throws IOException {
+    InputFormat format = new InputFormat.Csv(",", "\n", null, QuoteHandling.KEEP, 0, 0);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      byte[] text = ("x" + RecordedRows.createText(random)).getBytes(UTF_8);
+      text[random.nextInt(text.length)] = (byte) random.nextInt('x', 256);
+      byte[] body = Bytes.concat("1,2,".getBytes(UTF_8), text, "\né,é,é".getBytes(UTF_8));
+
+      RecordedRows result = RecordedRows.readBody(format, body, 1 << random.nextInt(14));
+
+      assertThat(result.rows).as("seed=%d", seed).hasSize(Utf8.isWellFormed(text) ? 2 : 1);
+    }
+  }
+
+  @Test
+  void convertsEveryRowOfLongColumnToItsText() {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      Object[] texts = new Object[random.nextInt(300)];
+      Arrays.setAll(texts, _ -> random.nextInt(4) == 0 ? null : RecordedRows.createText(random));
+
+      Vector converted = TextColumn.copyOf(Vector.of(Types.STRING, texts)).toVector();
+
+      assertThat(IntStream.range(0, converted.size()).mapToObj(converted::getObject).toArray())
+          .as("seed=%d", seed)
+          .isEqualTo(texts);
     }
   }
 

@@ -3,6 +3,9 @@ package io.yardmaster.ingest.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import java.time.YearMonth;
+import java.time.LocalDate;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -28,6 +31,11 @@ class CanonicalTextTest {
         Arguments.of(Types.BOOLEAN, "false"),
         Arguments.of(Types.TINYINT, "-127"),
         Arguments.of(Types.INT, "2147483647"),
+        Arguments.of(Types.INT, "-1234567"),
+        Arguments.of(Types.createDecimal(7, 2), "-98765.43"),
+        Arguments.of(Types.createDecimal(3, 1), "0.5"),
+        Arguments.of(Types.createDecimal(9, 6), "9.876543"),
+        Arguments.of(Types.createDecimal(9, 7), "9.876543"),
         Arguments.of(Types.BIGINT, "9223372036854775807"),
         Arguments.of(Types.createDecimal(6, 2), "-9999.994"),
         Arguments.of(Types.createDecimal(5, 0), "99999.4"),
@@ -70,6 +78,25 @@ class CanonicalTextTest {
             .as("text=%s, precision=%d, timeZone=%s", text, precision, timeZone)
             .isEqualTo(ColumnValues.convertValue(text, Types.STRING, column, timeZone));
       }
+    }
+  }
+
+  @Test
+  void parsesEachDateAsIfItWereTheFirst() {
+    Random random = new Random(1);
+    CanonicalText sharedParser = new CanonicalText(Types.DATE, 0, TIME_ZONES.getFirst());
+
+    for (int index = 0; index < 20_000; index++) {
+      int year = List.of(1900, 1970, 2000).get(random.nextInt(3));
+      int month = List.of(0, 1, 2, 4, 13).get(random.nextInt(5));
+      int day = random.nextInt(33);
+      String text = "%d-%02d-%02d".formatted(year, month, day);
+      boolean isValid = month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day);
+
+      assertThat(sharedParser.parseSlot((text + ALPHABET).getBytes(UTF_8), 0, text.length()))
+          .as("index=%d, text=%s", index, text)
+          .isEqualTo(
+              isValid ? LocalDate.of(year, month, day).toEpochDay() : CanonicalText.UNPARSED);
     }
   }
 
