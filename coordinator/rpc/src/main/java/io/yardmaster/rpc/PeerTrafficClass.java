@@ -19,6 +19,8 @@ public enum PeerTrafficClass {
   /** Large requests or replies, such as snapshot files. */
   BULK(IoThread.SHARED, IoThread.SHARED);
 
+  private static final int FORWARD_QUEUE_WEIGHT = 4;
+
   private final IoThread clientThread;
   private final IoThread serverThread;
 
@@ -33,5 +35,13 @@ public enum PeerTrafficClass {
 
   public IoThread getServerThread() {
     return serverThread;
+  }
+
+  /**
+   * Returns how many times a waiting byte counts towards {@code rpc_max_queued_bytes}. A refused
+   * forward is committed by its sender, which is faster than a long queue to a busy owner.
+   */
+  public int getQueueWeight() {
+    return this == FORWARD || this == BULK_FORWARD ? FORWARD_QUEUE_WEIGHT : 1;
   }
 }

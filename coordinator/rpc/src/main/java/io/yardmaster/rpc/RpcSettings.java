@@ -42,7 +42,7 @@ public final class RpcSettings {
       Setting.ofBytes(
           "rpc_max_queued_bytes",
           "64MiB",
-          "Request bytes that may wait on one connection, unsent or received but unanswered.");
+          "Request bytes that may wait on one connection, unsent or received but unanswered. Forwarded loads get a quarter.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -77,7 +77,7 @@ final class CallQueue<F> implements ClientChannel.Listener {
       queuedBytes.addAndGet(-requestBytes);
       return refuseCall(
           Reason.OVERLOADED,
-          "queuedBytes=%d + requestBytes=%d exceeds rpc_max_queued_bytes=%d"
+          "queuedBytes=%d + requestBytes=%d exceeds maxQueuedBytes=%d, which rpc_max_queued_bytes sets"
               .formatted(previousBytes, requestBytes, maxQueuedBytes));
     }
     PendingCall<R> pendingCall = new PendingCall<>(call, timeout);

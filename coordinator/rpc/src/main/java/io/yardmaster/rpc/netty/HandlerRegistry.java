@@ -103,6 +103,11 @@ final class HandlerRegistry implements PeerServer {
     return reportHandler.acceptReport(report);
   }
 
+  int getQueueWeight(String methodName) {
+    Registration<?, ?> registration = registrations.get(methodName);
+    return registration == null ? 1 : registration.method().trafficClass().getQueueWeight();
+  }
+
   /** {@code reservationListener} runs, on any thread, if a {@link ReservingHandler} accepts it. */
   CompletableFuture<? extends MessageLite> handleRemoteRequest(
       String methodName, ByteBuffer request, Runnable reservationListener) throws IOException {

@@ -227,7 +227,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
               case ELECTION, REPLICATION, COMMIT, QUERY, CONTROL -> SHORT_DELIVERY_TIMEOUT;
             }),
         new PeerProtocol(credentials, trafficClass),
-        maxQueuedBytes);
+        maxQueuedBytes / trafficClass.getQueueWeight());
   }
 
   private int bindPort(InetSocketAddress bindAddress) {

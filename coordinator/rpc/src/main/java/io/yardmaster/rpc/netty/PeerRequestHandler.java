@@ -33,8 +33,10 @@ final class PeerRequestHandler extends FrameHandler {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     Channel channel = context.channel();
-    AtomicInteger countedBytes = new AtomicInteger(frame.readableBytes());
+    int frameBytes = frame.readableBytes();
     PeerFrame request = PeerFrame.decode(frame);
+    AtomicInteger countedBytes =
+        new AtomicInteger(frameBytes * handlers.getQueueWeight(request.name()));
     long callId = request.callId();
     pendingBytes += countedBytes.get();
     Runnable releaseBytes =

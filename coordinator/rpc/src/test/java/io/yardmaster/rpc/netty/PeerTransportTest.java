@@ -3,6 +3,9 @@ package io.yardmaster.rpc.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import com.google.protobuf.StringValue;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -64,7 +67,8 @@ class PeerTransportTest extends TransportFixture {
   @EnumSource(PeerTrafficClass.class)
   void deliversPipelinedCallsInOrderOnTheThreadOfTheirTrafficClass(PeerTrafficClass trafficClass) {
     NettyTransport server = startTransport();
-    NettyTransport client = startTransport();
+    NettyTransport client =
+        startTransport(Settings.DEFAULTS.with(RpcSettings.RPC_MAX_QUEUED_BYTES, "256MiB"));
     List<String> receivedValues = Collections.synchronizedList(new ArrayList<>());
     Set<String> threadNames = ConcurrentHashMap.newKeySet();
     server.register(
@@ -184,6 +188,27 @@ class PeerTransportTest extends TransportFixture {
     assertThat(calls).allMatch(call -> call.join().equals(REQUEST));
     assertThat(client.call(server.getAddress(), METHOD, request, TIMEOUT).join())
         .isEqualTo(REQUEST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BULK_FORWARD, 2", "CONTROL, 8"})
+  void refusesUnsentCallsBeyondTheShareOfTheirTrafficClass(
+      PeerTrafficClass trafficClass, int expectedCallCount) throws IOException {
+    NettyTransport client =
+        startTransport(Settings.DEFAULTS.with(RpcSettings.RPC_MAX_QUEUED_BYTES, "8MiB"));
+    StringValue request = StringValue.of("x".repeat(1_000_000));
+
+    // It never answers the handshake, so no call is sent.
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + server.getLocalPort();
+      List<CompletableFuture<StringValue>> calls =
+          Stream.generate(() -> client.call(address, createMethod(trafficClass), request, TIMEOUT))
+              .limit(expectedCallCount + 1)
+              .toList();
+
+      assertThat(calls.subList(0, expectedCallCount)).noneMatch(CompletableFuture::isDone);
+      assertFailure(calls.getLast(), Reason.OVERLOADED);
+    }
   }
 
   @Test
