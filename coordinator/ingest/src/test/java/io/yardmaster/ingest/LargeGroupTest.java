@@ -63,6 +63,27 @@ class LargeGroupTest {
   }
 
   @Test
+  void repeatsRefusedGroupAsOneVersion() {
+    List<Long> txnIds = new ArrayList<>();
+    for (FakeNode node : cluster.nodes) {
+      node.writeListener =
+          write -> {
+            txnIds.add(write.getTxnId());
+            node.maxRowsetCount = write.getTxnId() == txnIds.getFirst() ? 1 : 1_000;
+          };
+    }
+
+    List<CompletableFuture<LoadResult>> results =
+        IntStream.range(0, LOAD_COUNT).mapToObj(this::submitLoad).toList();
+    cluster.loop.advanceMillis(30_000);
+
+    assertThat(results).allMatch(result -> result.resultNow().txnId() != txnIds.getFirst());
+    assertThat(cluster.master.acceptedCommits)
+        .extracting(Commit::getLabelsCount)
+        .containsExactly(LOAD_COUNT);
+  }
+
+  @Test
   void tellsChangeListenersAllRowsInOrderedPartsThatFitPeerCall() {
     List<WrittenChunk.Rows> parts = new ArrayList<>();
     cluster

@@ -2,7 +2,6 @@ package io.yardmaster.ingest.format;
 
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.ColumnDecoder;
-import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +84,10 @@ public final class TextColumn {
           data = encoded.bytes;
         }
         validity |= Cells.getValidityBit(cell) << row;
-        System.arraycopy(bytes, Cells.getOffset(cell), data, position, Math.max(length, MIN_COPY_BYTES));
+        System.arraycopy(
+            bytes, Cells.getOffset(cell), data, position, Math.max(length, MIN_COPY_BYTES));
         position += length;
-        Words.writeInt(
-            data, offsetsOffset + (row + 1) * Integer.BYTES, position - valuesOffset);
+        Words.writeInt(data, offsetsOffset + (row + 1) * Integer.BYTES, position - valuesOffset);
       }
       Words.writeWord(data, firstRow / Byte.SIZE, validity);
       valueCount += Long.bitCount(validity);

@@ -1,9 +1,9 @@
 package io.yardmaster.ingest.format;
 
-import java.nio.ByteOrder;
+import io.yardmaster.engine.vector.LittleEndian;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import io.yardmaster.engine.vector.LittleEndian;
+import java.nio.ByteOrder;
 
 /**
  * Examines eight bytes at a time, as the lanes of a little-endian {@code long} (SWAR). A <i>lane

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.group;
 
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.SumColumn;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +24,13 @@ record QueuedLoad(
     long arrivalNanos,
     int failureCount) {
 
-  /** A retry may follow a lookup of its sums that had a conflict or ran out of memory. */
+  /**
+   * A retry may follow a lookup of its sums that had a conflict or ran out of memory. Any other
+   * retry keeps its large group, because small ones would multiply the versions under overload.
+   */
   boolean mayLookUpKeys() {
-    return load.newKeyTime() != null || failureCount > 0;
+    return load.newKeyTime() != null
+        || (failureCount > 0 && !SumColumn.listColumns(load.schema()).isEmpty());
   }
 
   QueuedLoad withFailureCounted() {

@@ -64,7 +64,8 @@ final class CanonicalText {
   CanonicalText(DataType type, int datetimePrecision, ZoneId timeZone) {
     kind = type.getKind();
     scale = type.getScale();
-    pointMask = scale > 0 && scale < Long.BYTES - 1 ? 0xFFL << (Long.BYTES - 1 - scale) * Byte.SIZE : 0;
+    pointMask =
+        scale > 0 && scale < Long.BYTES - 1 ? 0xFFL << (Long.BYTES - 1 - scale) * Byte.SIZE : 0;
     maxMagnitude = Types.getMaxLong(type);
     this.datetimePrecision = datetimePrecision;
     this.timeZone = timeZone;
@@ -106,7 +107,9 @@ final class CanonicalText {
     return (magnitude ^ -signLength) + signLength;
   }
 
-  /** Like {@link #parseUnscaled}, but only for one word that has exactly {@link #scale} decimals. */
+  /**
+   * Like {@link #parseUnscaled}, but only for one word that has exactly {@link #scale} decimals.
+   */
   private long parseShortUnscaled(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length > Long.BYTES || length <= (scale == 0 ? 0 : scale + 1)) {

@@ -1,16 +1,15 @@
 package io.yardmaster.ingest.transaction;
 
-import io.yardmaster.ingest.format.Words;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.format.Words;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.ColumnVector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -201,8 +200,7 @@ final class ColumnEncoder {
       }
       runEnd += length;
       writtenLength += length;
-      Words.writeInt(
-          buffer, offsetPosition + row * Integer.BYTES, writtenLength);
+      Words.writeInt(buffer, offsetPosition + row * Integer.BYTES, writtenLength);
     }
     copyRun(source, runStart, runEnd, buffer, valueStart + writtenLength);
     return writtenLength;
@@ -266,7 +264,10 @@ final class ColumnEncoder {
     for (int row = 0; row < outputs.length; row++) {
       int output = outputs[row];
       writeSlot(
-          buffers[output], valueStarts[output] + outputRows[row] * slotWidth, slotWidth, slots[row]);
+          buffers[output],
+          valueStarts[output] + outputRows[row] * slotWidth,
+          slotWidth,
+          slots[row]);
     }
   }
 

@@ -3,21 +3,21 @@ package io.yardmaster.ingest.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.yardmaster.engine.vector.Vector;
-import io.yardmaster.engine.type.Types;
-import com.google.common.primitives.Bytes;
-import com.google.common.base.Utf8;
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.format.InputFormat.QuoteHandling;
 import io.yardmaster.ingest.format.InputFormat.Quoting;
 import io.yardmaster.ingest.format.RecordedRows.Row;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Writes random rows in random dialects, and reads them back. */
