@@ -36,6 +36,7 @@ final class ColumnChanges {
 
   private final MetadataView metadata;
   private final LongSupplier readByteCount;
+  private final LongSupplier receivedByteCount;
   private final Set<String> ignoredKeys = new HashSet<>();
 
   /** The results of {@link #resolveKey}, which the parser caches, by lower-case key. */
@@ -58,20 +59,29 @@ final class ColumnChanges {
   /** Has all DDL that preceded the rows which the load has begun to convert. */
   private CompletableFuture<Table> tableAfterConvertedRows;
 
+  /** The bytes that had arrived when {@link #findModifiedTable} last started a read barrier. */
+  private long barrierByteCount;
+
   /** The last argument of {@link #copyModifiedColumns} from {@link #currentTable}. */
   private TableDefinition comparedDefinition;
 
-  /** {@code table} is as of {@code startJournalIndex}, and {@code history} is no later. */
+  /**
+   * {@code table} is as of {@code startJournalIndex}, and {@code history} is no later.
+   *
+   * @param receivedByteCount a position up to which all bytes of the body have arrived
+   */
   ColumnChanges(
       MetadataView metadata,
       Table table,
       long startJournalIndex,
       ColumnHistory history,
-      LongSupplier readByteCount) {
+      LongSupplier readByteCount,
+      LongSupplier receivedByteCount) {
     this.startJournalIndex = startJournalIndex;
     this.history = history;
     this.metadata = metadata;
     this.readByteCount = readByteCount;
+    this.receivedByteCount = receivedByteCount;
     currentTable = table;
     tableAfterConvertedRows = CompletableFuture.completedFuture(table);
     comparedDefinition = table.definition();
@@ -111,6 +121,7 @@ final class ColumnChanges {
    * block may have followed that statement too. {@link #checkPrecisions} then fails the load.
    *
    * <p>A block does not wait for a read barrier. Its barrier is read only if the next one differs.
+   * One barrier serves all blocks whose bytes had arrived at its start.
    */
   Optional<Table> findModifiedTable(Table mappedTable) {
     if (!findTable(metadata.getImage(), currentTable)
@@ -129,10 +140,13 @@ final class ColumnChanges {
                       copyModifiedColumns(mappedTable, Futures.await(tableAfterConvertedRows))
                           .isEmpty());
     }
-    tableAfterConvertedRows =
-        coveredByteCount < readByteCount.getAsLong()
-            ? metadata.awaitReadBarrier().thenApply(image -> findTable(image, knownTable))
-            : CompletableFuture.completedFuture(knownTable);
+    if (coveredByteCount >= readByteCount.getAsLong()) {
+      tableAfterConvertedRows = CompletableFuture.completedFuture(knownTable);
+    } else if (barrierByteCount < readByteCount.getAsLong()) {
+      barrierByteCount = receivedByteCount.getAsLong();
+      tableAfterConvertedRows =
+          metadata.awaitReadBarrier().thenApply(image -> findTable(image, knownTable));
+    }
     return modified;
   }
 

@@ -20,6 +20,11 @@ public interface LoadBody {
   /** Estimates the length in bytes from what has arrived so far. */
   long estimateLength();
 
+  /** Returns a lower bound of the bytes that have arrived, whether they were read or not. */
+  default long countReceivedBytes() {
+    return 0;
+  }
+
   /** Returns whether the last byte has arrived. */
   boolean isComplete();
 

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.ingest.format.Compression;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -164,7 +165,8 @@ public final class StreamLoader {
                     table,
                     image.journalIndex(),
                     columnHistory,
-                    () -> isBodyComplete ? 0 : byteCount)
+                    () -> isBodyComplete ? 0 : byteCount,
+                    () -> countReceivedTextBytes(options.compression()))
                 : null;
         RowBatcher batcher =
             new RowBatcher(
@@ -186,6 +188,14 @@ public final class StreamLoader {
                   return load.commit();
                 });
       }
+    }
+
+    /** Returns a position in the decompressed body up to which all bytes have arrived. */
+    private long countReceivedTextBytes(Compression compression) {
+      if (request.body().isComplete()) {
+        return Long.MAX_VALUE;
+      }
+      return compression == Compression.PLAIN ? request.body().countReceivedBytes() : 0;
     }
 
     private void readRows(

@@ -36,6 +36,7 @@ public final class RequestBody extends InputStream {
   /** Whether the last of {@link #buffers} is a copy, to which content can be appended. */
   private boolean endsWithCopy;
 
+  private long receivedBytes;
   private int unreadBytes;
   private int maxUnreadBytes = MAX_BUFFERED_BYTES;
   private boolean isFull;
@@ -59,6 +60,10 @@ public final class RequestBody extends InputStream {
    */
   public synchronized long estimateLength() {
     return estimatedLength;
+  }
+
+  public synchronized long countReceivedBytes() {
+    return receivedBytes;
   }
 
   /** Sets the time, from the start of the request, within which the whole body must arrive. */
@@ -168,6 +173,7 @@ public final class RequestBody extends InputStream {
 
   synchronized void append(ByteBuf content, boolean last) {
     if (failure == null && content.isReadable()) {
+      receivedBytes += content.readableBytes();
       unreadBytes += content.readableBytes();
       isFull |= unreadBytes >= maxUnreadBytes;
       addContent(content);

@@ -25,6 +25,11 @@ record HttpLoadBody(RequestBody body) implements LoadBody {
   }
 
   @Override
+  public long countReceivedBytes() {
+    return body.countReceivedBytes();
+  }
+
+  @Override
   public boolean isComplete() {
     return body.isComplete();
   }
