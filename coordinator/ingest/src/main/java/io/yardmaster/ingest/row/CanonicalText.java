@@ -65,7 +65,7 @@ final class CanonicalText {
     kind = type.getKind();
     scale = type.getScale();
     pointMask =
-        scale > 0 && scale < Long.BYTES - 1 ? 0xFFL << (Long.BYTES - 1 - scale) * Byte.SIZE : 0;
+        scale > 0 && scale < Long.BYTES - 1 ? 0xFFL << ((Long.BYTES - 1 - scale) * Byte.SIZE) : 0;
     maxMagnitude = Types.getMaxLong(type);
     this.datetimePrecision = datetimePrecision;
     this.timeZone = timeZone;

@@ -78,7 +78,12 @@ public final class RecordLoader {
     ColumnChanges columnChanges =
         options.matchesKeysByName(mapping) && ColumnChanges.hasFormerNames(table)
             ? new ColumnChanges(
-                metadata, table, image.journalIndex(), metadata.getColumnHistory(), () -> 0, () -> 0)
+                metadata,
+                table,
+                image.journalIndex(),
+                metadata.getColumnHistory(),
+                () -> 0,
+                () -> 0)
             : null;
     try (Load load = loads.beginLoad(request)) {
       RowBatcher batcher = createBatcher(mapping, columnChanges, load, options, report);

@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.ingest.format.Compression;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -16,6 +15,7 @@ import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadMemory;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.format.Compression;
 import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
 import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
