@@ -47,4 +47,4 @@ With an injected defect, a marker that never exceeds 1, four of the 16 seeds tha
 - Routine Load across a widening. By its code, a batch reads the table behind a barrier that follows its records.
 - Cache entries that are restored from disk after a widening. The random run drew no restart.
 - `BUCKETS AUTO` with partitions of gigabytes. Ten small partitions in quick succession each kept the initial 10 buckets.
-- The CPU time of the read barrier that each block of a buffered JSON load now starts.
+- The CPU time of the read barrier that each block of a buffered JSON load now starts. It was [measured and reduced later](write-cpu.md#changes).

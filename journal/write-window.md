@@ -73,7 +73,7 @@ Each frame was serialized into an array and copied into the socket's buffer. CPU
 | 150, 100 | 1.0 | 0.5 | 0.6 |
 | 150, 300 | 2.8 | 0.9 | 1.2 |
 
-Wrong guess: serializing once was expected to win. It does only for items of a few rows, and would need a second kind of storage call. In a real stream the
+Wrong guess: serializing once was expected to win. It does only for items of a few rows, and would need a second kind of storage call. [It was built later](write-cpu.md#changes). In a real stream the
 `rpc-commands` threads take 0.5 µs a row, a third of it in the kernel: the rows are no longer cached, and a copy from memory took 0.3 ms a MB. One native buffer that all replicas
 share would save two copies, but the kernel would then read uncached memory instead. That was not built.
 Netty zeroes a new buffer for each frame above 1 MiB, which is 3% of a profile. Serializing into pooled pieces of 256 KiB avoids that, but took as long for 18 columns and a quarter longer for 150.
