@@ -40,6 +40,10 @@ A p99 is that of the worst 5 s from the fault on, in ms. No load or query failed
 |---|---|---|---|---|---|
 | `rolling-restart`, with 8 s between zones | 20, 120 | 969 (662) | 184 (98) | 407 | 31 s |
 | `drained-restart` | 20, 120 | 834 (545) | 138 (121) | 445 | 17 s |
+| `drained-restart` | 38, 240 | **2,771** (1,096) | 303 (155) | 342 | 27 s |
 
-The differences in latency are within this machine's noise. What the procedure gains is that it waits exactly as long as needed: 1.0 s before the first zone, and 5.9 and 2.6 s while the previous one caught up.
-**Neither has been measured at the full rate.**
+The differences between the first two are probably noise. What the procedure gains is that it waits exactly as long as needed: 1.0 s before the first zone, and 5.9 and 2.6 s while the previous one caught up.
+**The third run misses the goal of 1 s**, as did the 10 s before its fault. We suspect the 12 cores, on which the restarted nodes' JVMs also compile again, but did not profile it. No run was at the full rate.
+
+On an idle cluster of three nodes, `SHOW STOP SAFETY` for one zone took 0.37 to 0.48 s with 8,000 tablets and 0.77 s with 80,000, including its 250 ms and the client's start. Its rounds are sequential,
+so millions of tablets will take tens of seconds; that is not measured.
