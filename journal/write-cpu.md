@@ -61,6 +61,12 @@ An [earlier run](full-scale-writes.md#cpu-time-for-a-row) had 3.1 µs for the fi
 **What stands in the way.** Of the 3.2 µs, request threads and workers take 1.3, writing to the nodes 0.4, HTTP 0.2 and forwards 0.2. The other 1.1 µs, or 0.4 cores, are Raft, the master, the `ingest` loop, metrics, timers and the collector, which follow time and loads more than rows.
 For a shipment they are 11 µs. The request threads take twice the time of the same code in one process, probably from cold caches and because the compilers, at 0.7 cores, have not finished.
 
+## One stream
+
+`--scenario one-stream --coordinators 1 --nodes 6` on 12 cores of a shared machine, in memory; the median of three loads of 495 MB, after a warm-up. It took 256 MB/s before and 239 after, so **nothing changed, and 300 MB/s is not shown.**
+Both builds spent 1.6 s in the coordinator's phases, which is 310 MB/s, and 0.4 s outside them. That is probably the driver, which copies the whole body into one direct buffer before it sends a byte.
+With three coordinators, each gets so few loads that its code stays cold. Slow nodes were not measured again.
+
 ## The tail of loads
 
 The two profiled runs, at 50 MB/s and 100 in the peak. Times are in ms.
