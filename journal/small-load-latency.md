@@ -5,7 +5,7 @@
 [Alternating runs](comparison-0.3.0.md#small-loads-on-the-later-build) gave small loads a median 12% above that of 0.3.0, and the coordinators 17% more CPU time. The limit is a tenth.
 The suspects were more code for each request, and moves for heat.
 
-**Result.** With both builds running at the same time, the median is 1 to 9% higher, and so within the limit. The CPU time is 14 to 24% higher, and was not won back. No change was kept.
+**Result.** With both builds running at the same time, the median is 1 to 9% higher, and so within the limit; one of 18 measurements of the variants below was 10.5% higher. The CPU time is 14 to 24% higher, and was not won back. No change was kept.
 
 ## Where the CPU time goes
 
@@ -46,14 +46,14 @@ Each ran `benchmark --profile local --loads-per-minute 4000,4001 --queries-per-s
 | Second measurement | 42, 42, 35 | 46, 54, 39 |
 
 - **The gap is about 1.5 ms, or 7 to 9%, in the second measurement.** Its p99 is 9 to 27% higher, but is the 16th to 19th slowest load.
-- **Both builds are still warming up.** Their median falls by about a quarter between the measurements, which is three times the gap. The guess that the gap would shrink meanwhile was wrong: it stays at 0.55 to 0.6 cores.
+- **Both builds are still warming up.** Their median falls by about a quarter between the measurements, which is three times the gap. The guess that the gap would shrink meanwhile was wrong: the gap in CPU time stays at about 0.6 cores.
   No run was long enough for the compilers to finish.
 - **Moves for heat cost at most about 2%,** so that suspect is mostly cleared, and the threshold stays.
 
 ## An earlier start of groups
 
 A load that just misses its partition's group waits for that group's write and commit. "Start a group while its predecessor commits" let it write during the commit.
-The mean `queue` phase fell by 0.2 to 1.2 ms, but `write`, which then includes the wait for that commit, rose by 0.1 to 0.7 ms. The median changed by -2.8 to +1.3%, for up to 4% more rowsets and up to 23% more publish calls.
+The mean `queue` phase fell by up to 1.2 ms, but `write`, which then includes the wait for that commit, rose by 0.1 to 0.7 ms. The median changed by -2.8 to +1.3%, for up to 4% more rowsets and up to 23% more publish calls.
 Rowsets are what limits the load rate, so "Start a small group only after its predecessor's commit" removed it.
 
 ## Next

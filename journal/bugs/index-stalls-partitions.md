@@ -41,4 +41,5 @@ The index found every acknowledged row in both runs.
 **Remains.** A transaction that has committed rows and entries together stays stuck while the segment lacks its majority, like one that has written any other such tablet.
 
 **Tests.** `SharedIndexEntriesTest` and `SharedSegmentTest` failed before the fixes. The simulator's seeds from 3,000,000 send bursts into single partitions, because 30 seeds with indexes had only 8 shared transactions.
+100 of them had 689, and no violation. With rows that did not wait for their shared entries, 3 of 12 seeds and three unit tests failed.
 Its rule for atomic visibility lets a segment be ahead, and requires that no other write is visible after `segments_only`.
