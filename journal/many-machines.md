@@ -154,3 +154,7 @@ The machines mostly waited, and three limits appeared that six coordinators had 
 3. **One saturated coordinator** kept its share in run 1, and the driver's connections to it backed up.
 
 **Wrong guess:** that the hottest table waited for merges, because its replies said `replica_backlog`. Its highest rowset count of 178 allows a version every 270 ms. That phase also gets the time behind earlier groups, whenever the interval is not 0.
+
+## Power loss under large and two-phase loads
+
+**Question.** Killing a process keeps the page cache, so one machine cannot show a missing fsync. Do grouped loads, redo logs, commit logs and the cache's files survive when machines lose their unsynced writes?
