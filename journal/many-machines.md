@@ -158,3 +158,19 @@ The machines mostly waited, and three limits appeared that six coordinators had 
 ## Power loss under large and two-phase loads
 
 **Question.** Killing a process keeps the page cache, so one machine cannot show a missing fsync. Do grouped loads, redo logs, commit logs and the cache's files survive when machines lose their unsynced writes?
+
+Three coordinators of 4 cores and 12 nodes on six machines took 12 MB/s of production traffic, with 70 queries a second of every kind, for 200 s. A power cut killed a machine's processes and dropped their unsynced writes.
+The watermarks survived, so a coordinator would have noticed an acknowledged entry that its disk lacked. The build was "Start a machine's members after a power loss has emptied their pid files"; a first run had ended on that defect of the script.
+
+| Power cut | Longest stall | Both p99s under 1 s again after |
+|---|---|---|
+| The first coordinator; one storage machine | 0.2 s each | They never exceeded it. |
+| All coordinators | 8.8 s | 23 s |
+| All storage machines | 4.6 s | 7 s |
+| Everything | 11.2 s | 19 s. 13 queries failed. |
+
+All 3,898 loads became visible exactly once, 673 of them in two phases and 38 very large. All 15,508 answers were verified, and no operator acted.
+
+## Fifth run: the whole target, and its faults
+
+**Question.** With the three limits of the fourth run addressed, what happens at 1 GB/s, which share holds for ten minutes, and what do the faults of G28 cost at that share?
