@@ -97,16 +97,27 @@ With all these changes, at a third of the scale on 12 cores of a **shared** mach
 | `audit_code % N < N` | 161 / 666 | 15 / 73 | 16 / 80 | 31 | 16% | 20 |
 | Two ranges | 175 / 801 | 17 / 86 | 20 / 150 | 35 | 8% | 31 |
 
-**So G25 holds at this size, at 2.3 to 2.6 times the answered rate. The full size was not run again after the pacer's change,** nor were the two other filters. The capacity without other traffic was not measured.
 The loads' p99 is mostly the phase `clusterBacklog`, also without a flood, so it is a weak test. The two ranges exclude negative codes, which the checker does not model, so their answers were not verified.
+
+On a 32-core VM that ran nothing else, with 5 million preloaded rows, 50,000 rows, 108 panels and 300 selective queries a second, after a warm-up of 45 s. One run each, and the earlier builds were not run beside them:
+
+| Flood | Loads | Panels | Selective queries | Answered a second | The same before the pacer's change | Core-seconds that the VM waited for its host |
+|---|---|---|---|---|---|---|
+| None | 160 / 261 | 7 / 22 | 7 / 31 | | | 97 |
+| `audit_code % N < N`, 120 a second | 187 / 337 | 11 / 56 | 12 / 60 | **18** | 41 | 203 |
+| `md5(...)`, 12 a second | 178 / 309 | 10 / 52 | 11 / 71 | 3.3 | 3.7 | 113 |
+
+**G25's latencies are met, but the first flood is answered at under half of the capacity.** The pacer stayed at its minimum of 4 fragments on each owner, with a third of the CPU idle. That VM often waited for its host, which the pacer cannot
+tell from congestion; no run separated the two. The next step is a higher target while cheap queries are fast. The capacity without other traffic was not measured.
 
 Cold starts of `bi`, with a warm-up of only 15 s:
 
 | Build and size | BI queries | Substring searches | Failed |
 |---|---|---|---|
 | Before the changes to the pacer and to first builds; 28 million rows on an idle 32-core VM | p99 of 9 to 12 s in the first 10 s of the window | 11,354 / 20,987 | No refusal, but 78 queries were open 3 s after the window |
+| After them; the same size | p99 of 13,812, 9,004, 3,219 and 205 in each 5 s | 8,068 / 17,627 | None, with 25 s to finish |
 | After them; a third of the scale | p99 of 7,059, 432, 78 and 63 in each 5 s | 44 / 1,347 | None |
 
-These differ in size, so they show no gain. **A cold start at full size remains to be shown.**
+**No query failed, but many take over 10 s during the first half minute,** and the searches gained little. G23's 35 million rows were not run.
 
 The five [slowest panels](bi-costs.md#the-32-panels) were profiled once, before the changes to first builds. Both portal panels still scanned at refresh 14, and the other three had no single hot spot that was cheap to remove. None was tuned.
