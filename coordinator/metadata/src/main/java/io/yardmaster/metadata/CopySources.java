@@ -21,6 +21,7 @@ public final class CopySources {
         sourceIndexes.merge(tableId, image.journalIndex(), Math::min);
         Table table = image.catalog().getTable(tableId);
         addIndexes(sourceIndexes, table.events().getEmptyCopySourceIndexesMap());
+        addIndexes(sourceIndexes, table.events().getRemovedSourceIndexesMap());
         for (PartitionIndex.Entry entry :
             Iterables.concat(
                 table.partitions().getEntries(),

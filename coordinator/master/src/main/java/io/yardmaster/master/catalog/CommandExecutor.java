@@ -14,6 +14,7 @@ import io.yardmaster.master.transaction.CatalogConflicts;
 import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.ConditionalCommands;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -190,10 +191,14 @@ public final class CommandExecutor {
 
     private CommandRecord prepareCommand(Command requested) {
       CatalogConflicts.checkResolvedTables(requested, image.catalog());
+      Command.Builder journaled = requested.toBuilder();
+      if (requested.getReplacesAllRows() && image.supports(Feature.COPY_SOURCES)) {
+        journaled.getReplacePartitionsBuilder().setStartsNewCopy(true);
+      }
       Command command =
           resolveGeneratedPartitions(
               CatalogConflicts.resolvePurge(
-                  requested.toBuilder()
+                  journaled
                       .clearResolvedTables()
                       .clearConditional()
                       .clearReplacesAllRows()

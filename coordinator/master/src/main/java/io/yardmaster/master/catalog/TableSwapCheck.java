@@ -10,6 +10,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.TableEvents;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,12 +34,22 @@ final class TableSwapCheck {
     table = image.catalog().getTable(swap.getTableId());
     replacement = image.catalog().getTable(swap.getOtherTableId());
     hasSamePartitioning = describePartitioning(table).equals(describePartitioning(replacement));
-    copyIndex =
+    copyIndex = findCopyIndex();
+  }
+
+  private long findCopyIndex() {
+    TableEvents events = replacement.events();
+    long index =
         listLoadedPartitions(replacement).stream()
             .mapToLong(this::getStartIndex)
             .reduce(
-                replacement.events().getEmptyCopySourceIndexesOrDefault(table.id(), NO_COPY),
+                Math.min(
+                    events.getEmptyCopySourceIndexesOrDefault(table.id(), NO_COPY),
+                    events.getRemovedSourceIndexesOrDefault(table.id(), NO_COPY)),
                 Math::min);
+    return index == NO_COPY || events.getRemovedFirstLoadIndex() == 0
+        ? index
+        : Math.min(index, events.getRemovedFirstLoadIndex());
   }
 
   /** No commit into either table may be in flight. */
@@ -47,6 +58,7 @@ final class TableSwapCheck {
       TableSwapCheck check = new TableSwapCheck(command.getSwapTables(), image);
       if (check.copyIndex != NO_COPY) {
         check.checkLoads();
+        check.checkPredecessorLoads();
         check.checkRemovals();
       }
     }
@@ -70,6 +82,15 @@ final class TableSwapCheck {
                 .formatted(partition.definition().getName(), table.name()),
             "be lost");
       }
+    }
+  }
+
+  /** A swap back is exempt, because it returns the table that has those loads. */
+  private void checkPredecessorLoads() {
+    if (table.events().getPredecessorLoadIndex() > copyIndex
+        && table.events().getReplaceIndex() != replacement.events().getReplaceIndex()) {
+      throw createRefusal(
+          "table '%s' was loaded and then replaced".formatted(table.name()), "be lost");
     }
   }
 

@@ -216,6 +216,7 @@ public final class JournalReplay {
       case SWAP_TABLES -> {
         catalog.swapTables(command.getSwapTables());
         labels.recordReplacement(command.getSwapTables());
+        new CopyReplay(delta).recordSwap(command.getSwapTables());
         new StreamReplay(delta).followSwap(command.getSwapTables());
       }
       case CREATE_VIEW -> catalog.createView(command.getCreateView());
@@ -237,6 +238,7 @@ public final class JournalReplay {
       case DROP_PARTITIONS -> {
         recycleBin.dropPartitions(command.getDropPartitions());
         labels.recordPartitionRemoval(command.getDropPartitions().getTableId());
+        new CopyReplay(delta).recordDrop(command.getDropPartitions());
       }
       case TRUNCATE -> {
         recycleBin.truncate(command.getTruncate(), record.getPlacementsList());

@@ -70,6 +70,8 @@ record LabelReplay(MetadataDelta delta) {
             .setIrreversibleRemovalIndex(getLastRemovalIndex(events))
             .clearLoaderTxnId()
             .clearEmptyCopySourceIndexes()
+            .clearRemovedSourceIndexes()
+            .clearRemovedFirstLoadIndex()
             .setReplaceIndex(delta.journalIndex)
             .build());
   }
