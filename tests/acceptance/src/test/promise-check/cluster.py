@@ -26,6 +26,8 @@ WATERMARK_DIRECTORY = pathlib.Path(f"/dev/shm/yardmaster-promise-check-{BASE_POR
 PROGRAM = WORK_DIRECTORY.parent / "dist/bin/yardmaster"
 CHECKOUT = pathlib.Path(__file__).resolve().parents[5]
 PROXY_OFFSET = 100
+# Added to the ports of the nodes in `moved_nodes`.
+MOVE_OFFSET = 10
 COORDINATOR_NAMES = [f"coordinator-{index}" for index in range(VOTER_COUNT + OBSERVER_COUNT)]
 VOTERS, OBSERVERS = COORDINATOR_NAMES[:VOTER_COUNT], COORDINATOR_NAMES[VOTER_COUNT:]
 NODES = [f"storage-{index}" for index in range(int(os.environ.get("NODE_COUNT", 5)))]
@@ -33,6 +35,7 @@ MEMBERS = COORDINATOR_NAMES + NODES
 # The other nodes are added under load, so that the rebalancer has work.
 INITIAL_NODES = NODES[:3]
 clock_offsets = {}
+moved_nodes = set()
 heap_options = dict(node="-Xms32m -Xmx200m -XX:+UseSerialGC", coordinator="-Xmx512m")
 # The launchers of the members that run another release.
 programs = {}
@@ -43,7 +46,8 @@ def get_index(name):
 
 
 def get_listen_port(name):
-    return BASE_PORT + (60 if name in NODES else 20) + get_index(name)
+    port = BASE_PORT + (60 if name in NODES else 20) + get_index(name)
+    return port + MOVE_OFFSET if name in moved_nodes else port
 
 
 def get_address(name):
@@ -52,6 +56,13 @@ def get_address(name):
 
 def get_config_file(name):
     return DIRECTORY / f"{name}.properties"
+
+
+def toggle_port(name):
+    """Configures a stopped node with the other of its two addresses."""
+    old_port, file = get_listen_port(name), get_config_file(name)
+    moved_nodes.symmetric_difference_update([name])
+    file.write_text(file.read_text().replace(f":{old_port}\n", f":{get_listen_port(name)}\n"))
 
 
 def get_pid(name):

@@ -7,7 +7,7 @@ With `recovery` it does not; instead all journals are lost at the end, and resto
 
 COMBINED_SECONDS  the duration of the faults (240)
 COMBINED_SCALE    the benchmark's scale (0.1)
-COMBINED_FAULTS   comma-separated faults instead of FAULTS; empty for none
+COMBINED_FAULTS   comma-separated faults instead of FAULTS and MAINTENANCE; empty for none
 """
 
 import itertools
@@ -21,13 +21,17 @@ import threading
 import time
 
 import cluster
+import listings
+import live_settings
+import maintenance
 import routine_loads
 from assertions import check_equal, check_within, exit_with_counts, map_concurrently, run_checks
 from client import BASE_PORT, run_sql, send_second_phase
 from cluster import NODES, VOTERS, get_index
 from faults import FaultInjector, divert_clients, run_until_applied
+from maintenance import get_zone
 from schema_changes import SchemaChanger, try_statement
-from step_clients import Clients, check_events, create_tables, events
+from step_clients import Clients, TruncatingSender, check_events, create_tables, events
 from step_model import DATABASE, PANELS, TABLES, format_probe_tag, record_event
 
 SECONDS = int(os.environ.get("COMBINED_SECONDS", 240))
@@ -38,14 +42,11 @@ FAULTS = (
     "transfer master,isolate node,drain follower,cut_from_nodes master,pause follower,kill voters,"
     "wipe master,replace node"
 )
+MAINTENANCE = ["restart drained", "move node", "restart drained", "exchange nodes"]
 REPORT_FILE = cluster.WORK_DIRECTORY / "production.json"
 MANIFEST_FILE = cluster.WORK_DIRECTORY / "backup.jsonl"
 ddl_stop, ddl_threads = threading.Event(), []
 injector = FaultInjector([f"{DATABASE}.{table}" for table in TABLES])
-
-
-def get_zone(name):
-    return f"zone-{get_index(name) % len(VOTERS)}"
 
 
 def add_node(name):
@@ -101,6 +102,7 @@ def stop_ddl():
     ddl_stop.set()
     for thread in ddl_threads:
         thread.join()
+    run_until_applied("ADMIN RESET FRONTEND CONFIG ALL")
 
 
 def change_production_tables():
@@ -143,11 +145,19 @@ def sample_plans():
         )
 
 
-def inject_faults():
+def list_faults():
+    """A run is too short for all faults, so MAINTENANCE alternates with the first of them."""
     faults = list(filter(None, os.environ.get("COMBINED_FAULTS", FAULTS).split(",")))
     random.shuffle(faults)
+    if "COMBINED_FAULTS" not in os.environ:
+        for index, fault in enumerate(MAINTENANCE):
+            faults.insert(2 * index + 1, fault)
+    return faults
+
+
+def inject_faults():
     deadline = time.monotonic() + SECONDS
-    for fault in itertools.cycle(faults):
+    for fault in itertools.cycle(list_faults()):
         time.sleep(random.uniform(1, 5))
         if time.monotonic() > deadline:
             break
@@ -162,6 +172,12 @@ def inject_faults():
         elif fault == "replace node":
             names = injector.inject_fault("decommission node")
             add_node(names[0])
+        elif fault == "restart drained":
+            names = maintenance.restart_drained_nodes(clients, maintenance_sender)
+        elif fault == "move node":
+            names = maintenance.move_node()
+        elif fault == "exchange nodes":
+            names = maintenance.exchange_nodes()
         else:
             names = injector.inject_fault(fault)
         record_event(ended_fault=fault, members=names)
@@ -237,10 +253,20 @@ try:
     clients.start_traffic()
     clients.start_transactions()
     routine_loads.start_jobs(clients)
+    maintenance_sender = clients.add_sender()
+    listings.create_user()
+    start_ddl_loop(4, clients.add_sender(sender_class=TruncatingSender).run_truncation)
     for name in TABLES:
         table_changer = SchemaChanger(ddl_stop, DATABASE, name, "shipment_id", "tag", "grams")
         start_ddl_loop(1.5, table_changer.run_change)
-    for interval, function in (12, pause_routine_load), (20, export_manifest), (2, sample_plans):
+    for interval, function in (
+        (12, pause_routine_load),
+        (20, export_manifest),
+        (2, sample_plans),
+        (2, live_settings.change_setting),
+        (25, live_settings.disable_cache_briefly),
+        (1, listings.check_listings),
+    ):
         start_ddl_loop(interval, function)
     if benchmark:
         change_production_tables()
@@ -253,9 +279,12 @@ finally:
         benchmark.kill()
 check_events(
     *(f"{size} commit" for size in ("journaled", "logged", "staged")),
-    *(f"{DATABASE}: {kind}" for kind in ("index", "widening", "replica count")),
+    *(f"{DATABASE}: {kind}" for kind in ("index", "widening", "replica count", "swap")),
     *(f"{DATABASE}: finished {kind} rewrite" for kind in ("bucket", "layout")),
     *(f"plan: {text}" for text in ("source=maintained", "Routed", "IndexSeek")),
-    *("large load", "transaction COMMIT", "update", "Kafka record", "export"),
+    *("large load", "transaction COMMIT", "update", "Kafka record", "export", "truncation"),
+    *("safe stop", "fault: move node", "ADMIN SET", "plan without the cache"),
+    *(f"rows of {table}" for table in listings.ACTIVITY_TABLES + ["backend_latency"]),
+    "process list of several coordinators",
 )
 exit_with_counts()

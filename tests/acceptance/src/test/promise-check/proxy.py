@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 
-from cluster import DIRECTORY, MEMBERS, PROXY_OFFSET, get_listen_port, get_pid
+from cluster import DIRECTORY, MEMBERS, MOVE_OFFSET, NODES, PROXY_OFFSET, get_listen_port, get_pid
 
 blocked_pairs = set()
 clients, clients_time, clients_lock = {}, 0, threading.Lock()
@@ -40,7 +40,7 @@ def find_client(ports, accept_time):
         return clients.get(ports)
 
 
-def forward_connection(connection, server_name):
+def forward_connection(connection, server_name, server_port):
     ports, client_names = (connection.getpeername()[1], connection.getsockname()[1]), []
     accept_time = time.monotonic()
 
@@ -71,7 +71,7 @@ def forward_connection(connection, server_name):
 
     with connection:
         try:
-            upstream = socket.create_connection(("127.0.0.1", get_listen_port(server_name)))
+            upstream = socket.create_connection(("127.0.0.1", server_port))
         except OSError:
             return
         with upstream:
@@ -81,16 +81,16 @@ def forward_connection(connection, server_name):
             thread.join()
 
 
-def accept_connections(name):
-    listener = socket.create_server(
-        ("127.0.0.1", get_listen_port(name) + PROXY_OFFSET), backlog=256
-    )
+def accept_connections(name, port):
+    listener = socket.create_server(("127.0.0.1", port + PROXY_OFFSET), backlog=256)
     while True:
-        threading.Thread(target=forward_connection, args=(listener.accept()[0], name)).start()
+        threading.Thread(target=forward_connection, args=(listener.accept()[0], name, port)).start()
 
 
 for member in MEMBERS:
-    threading.Thread(target=accept_connections, args=(member,)).start()
+    for offset in (0, MOVE_OFFSET) if member in NODES else (0,):
+        arguments = member, get_listen_port(member) + offset
+        threading.Thread(target=accept_connections, args=arguments).start()
 while True:
     blocked_pairs = set(map(tuple, json.loads((DIRECTORY / "blocked.json").read_text())))
     time.sleep(0.05)

@@ -8,7 +8,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 
 import cluster
 from client import BASE_PORT, run_sql
-from step_clients import events, format_rows
+from step_clients import events, format_rows, writable_tables
 from step_model import COLUMNS, DATABASE, TABLES
 
 BROKER_ADDRESS, CONTROLLER_ADDRESS = (f"127.0.0.1:{BASE_PORT + offset}" for offset in (80, 81))
@@ -51,6 +51,8 @@ def start_jobs(clients):
     producer = Producer(settings | {"enable.idempotence": True})
 
     def produce_record(sender, table, partition):
+        if table not in writable_tables:
+            return
         write = sender.generate_write(table, "small", random.choice(["put", "put", "delete"]))
         sender.add_step([write])
         value = format_rows(write).replace("\n", f"\t{write.operation}\n")

@@ -2,16 +2,19 @@
 
 import itertools
 import random
+import threading
 import time
 
 import pymysql
 
 from assertions import check_equal
 from client import COORDINATORS, connect, run_sql
-from step_clients import count_error, events
+from step_clients import count_error, events, writable_tables
 from step_model import DATABASE, record_event
 
 REWRITE_TIMEOUT = 25
+SWAP_TIMEOUT = 25
+swap_lock = threading.Lock()
 
 
 def try_statement(kind, text, setting=None):
@@ -34,10 +37,11 @@ class SchemaChanger:
         self.stop, self.database, self.table = stop, database, table
         self.name, self.key_column = f"{database}.{table}", key_column
         self.indexed_column, self.widened_column = indexed_column, widened_column
-        self.digit_counts = itertools.count(22)
+        self.digit_counts, self.copy_numbers = itertools.count(22), itertools.count()
         self.changes = [self.widen_column, self.change_buckets, self.change_replicas]
         if database == DATABASE:
             self.changes += [self.change_layout, self.change_columns, self.overwrite_rows]
+            self.changes.append(self.swap_table)
         self.pending_changes = [self.create_index]
 
     def run_change(self):
@@ -76,6 +80,35 @@ class SchemaChanger:
     def overwrite_rows(self):
         statement = f"INSERT OVERWRITE TABLE {self.name} SELECT * FROM {self.name}"
         try_statement("overwrite", statement, "SET overwrite_rejects_loads = true")
+
+    def try_swap(self):
+        """Each attempt has its own copy, because an earlier INSERT can have an unknown outcome."""
+        copy = f"{self.table}_copy{next(self.copy_numbers)}"
+        copy_name = f"{self.database}.{copy}"
+        keeps_original = random.choice(["true", "false"])
+        is_swapped = (
+            try_statement("new table", f"CREATE TABLE {copy_name} LIKE {self.name}")
+            and try_statement("copy", f"INSERT INTO {copy_name} SELECT * FROM {self.name}")
+            and self.alter_table(
+                "swap", f"REPLACE WITH TABLE {copy} PROPERTIES ('swap' = '{keeps_original}')"
+            )
+        )
+        option = random.choice(["", " FORCE"]) if is_swapped else " FORCE"
+        try_statement("table removal", f"DROP TABLE IF EXISTS {copy_name}{option}")
+        return is_swapped
+
+    def swap_table(self):
+        """The copies race with the last writes. A swap that misses one must be refused."""
+        if not swap_lock.acquire(blocking=False):
+            return
+        writable_tables.remove(self.table)
+        try:
+            deadline = time.monotonic() + SWAP_TIMEOUT
+            while not self.try_swap() and time.monotonic() < deadline and not self.stop.wait(1):
+                pass
+        finally:
+            writable_tables.append(self.table)
+            swap_lock.release()
 
     def change_buckets(self):
         clause = f"DISTRIBUTED BY HASH({self.key_column}) BUCKETS {random.randint(2, 7)}"

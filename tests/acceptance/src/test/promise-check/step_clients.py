@@ -32,6 +32,7 @@ from step_model import (
     PARTIAL_COLUMNS,
     TABLE_DEFINITIONS,
     TABLES,
+    TRUNCATED_DAY,
     Row,
     SenderModel,
     Write,
@@ -49,6 +50,8 @@ SIZES = {
 }
 ACTIVE_KEY_COUNT = 1500
 events = collections.Counter()
+# Senders start no write to a table that is being copied; those that have begun continue.
+writable_tables = TABLES.copy()
 
 
 def create_tables():
@@ -70,6 +73,13 @@ def retry_until_true(attempt, description):
         time.sleep(0.2)
 
 
+def select_tables():
+    """Returns the writable tables in random order."""
+    tables = writable_tables.copy()
+    random.shuffle(tables)
+    return tables
+
+
 def format_rows(write, columns=COLUMNS):
     return format_csv((row._asdict() for row in write.rows), columns)
 
@@ -78,6 +88,9 @@ class Sender(SenderModel):
     def __init__(self, sender_id):
         super().__init__(sender_id)
         self.labels = (f"s{sender_id}_{number}" for number in itertools.count())
+
+    def get_day(self, key):
+        return key % 2
 
     def generate_write(self, table, size, operation=None, offsets=None):
         row_count, padding_length = SIZES[size]
@@ -88,7 +101,8 @@ class Sender(SenderModel):
             key = self.sender_id * KEYS_PER_SENDER + offset
             tag = format_probe_tag(self.sender_id, step) if len(rows) < 3 else f"{key}-{step}"
             grams = random.randrange(1, 10**6)
-            rows.append(Row(key, key % 2, self.sender_id, step, tag, grams, "x" * padding_length))
+            padding = "x" * padding_length
+            rows.append(Row(key, self.get_day(key), self.sender_id, step, tag, grams, padding))
         return Write(table, operation if table == "shipments" else "put", rows)
 
     def send_write(self, write, label, attempt_count=1, **headers):
@@ -129,12 +143,12 @@ class Sender(SenderModel):
             self.load_write(self.generate_write(table, "small", "put", range(key_count)))
 
     def run_load(self, size):
-        write = self.generate_write(random.choice(TABLES), size)
+        write = self.generate_write(select_tables()[0], size)
         self.load_write(write, random.choice([1, 1, 2]))
         events[f"{size} load"] += 1
 
     def precommit_write(self, size, table=None):
-        write, label = self.generate_write(table or random.choice(TABLES), size), next(self.labels)
+        write, label = self.generate_write(table or select_tables()[0], size), next(self.labels)
         self.send_write(write, label, two_phase_commit="true")
         return write, label
 
@@ -161,7 +175,7 @@ class Sender(SenderModel):
     def run_transaction(self):
         writes = [
             self.generate_write(table, random.choice(["small", "logged"]), "put")
-            for table in random.sample(TABLES, random.choice([2, 3, 3]))
+            for table in select_tables()[: random.choice([2, 3, 3])]
         ]
         # Two statements for one table, so that DDL can come between them.
         first = writes.pop(0)
@@ -207,11 +221,28 @@ class Sender(SenderModel):
         self.mark_visible(self.last_step)
         events[f"transaction {ending}"] += 1
 
+    def repeat_statement(self, kind, statement):
+        """Repeats the idempotent statement of the last step until that is visible."""
+
+        def try_statement():
+            try:
+                run_sql(statement)
+                record_event(statement=statement, reply=local.message)
+                return "COMMITTED" not in local.message
+            except (pymysql.MySQLError, OSError) as error:
+                record_event(statement=statement, reply=error)
+                count_error(kind, error)
+
+        retry_until_true(try_statement, statement)
+        self.mark_visible(self.last_step)
+
     def run_update(self):
         """The condition on `step` makes a late attempt with an unknown outcome harmless."""
         table, operation = random.choice(
             [("shipments", "update")] * 2 + [("shipments", "delete"), ("scans", "delete")]
         )
+        if table not in writable_tables:
+            return
         rows, step = self.generate_write(table, "small").rows, self.last_step + 1
         rows = [row._replace(grams=rows[0].grams) for row in rows]
         self.add_step([Write(table, operation, rows)])
@@ -221,20 +252,27 @@ class Sender(SenderModel):
         }[
             operation
         ] + f" WHERE shipment_id IN {tuple(r.shipment_id for r in rows)} AND step < {step}"
-
-        def try_update():
-            try:
-                run_sql(statement)
-                record_event(statement=statement, reply=local.message)
-                return "COMMITTED" not in local.message
-            except (pymysql.MySQLError, OSError) as error:
-                record_event(statement=statement, reply=error)
-                count_error("update", error)
-
-        retry_until_true(try_update, statement)
-        self.mark_visible(self.last_step)
+        self.repeat_statement("update", statement)
         events[operation] += 1
         self.run_load("small")
+
+
+class TruncatingSender(Sender):
+    def get_day(self, key):
+        return TRUNCATED_DAY
+
+    def run_truncation(self):
+        """This also truncates a table that is being copied, which must prevent its swap."""
+        for _ in range(3):
+            self.run_load("small")
+        table = random.choice(TABLES)
+        rows = [Row(key, *[None] * (len(COLUMNS) - 1)) for key in self.key_states]
+        self.add_step([Write(table, "delete", rows)])
+        option = random.choice(["", " FORCE"])
+        self.repeat_statement(
+            "truncation", f"TRUNCATE TABLE {DATABASE}.{table} PARTITION (truncated){option}"
+        )
+        events["truncation"] += 1
 
 
 class Clients:
@@ -243,8 +281,8 @@ class Clients:
         # These rows never change. With them, views are maintained and queries have owners.
         self.add_sender(110_000)
 
-    def add_sender(self, key_count=ACTIVE_KEY_COUNT // 2):
-        sender = Sender(len(self.senders))
+    def add_sender(self, key_count=ACTIVE_KEY_COUNT // 2, sender_class=Sender):
+        sender = sender_class(len(self.senders))
         self.senders.append(sender)
         sender.preload_keys(key_count)
         return sender

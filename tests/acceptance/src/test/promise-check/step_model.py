@@ -26,8 +26,11 @@ TABLE_DEFINITIONS = {
     " grams BIGINT SUM, padding STRING REPLACE) AGGREGATE",
 }
 TABLES = list(TABLE_DEFINITIONS)
+# Only the sender that truncates it writes to the partition of this day.
+TRUNCATED_DAY = 2
 LAYOUT = (
-    "KEY(shipment_id, day) PARTITION BY RANGE(day) (FROM (0) TO (2) INTERVAL 1)"
+    "KEY(shipment_id, day) PARTITION BY RANGE(day) (FROM (0) TO (2) INTERVAL 1,"
+    f" PARTITION truncated VALUES [({TRUNCATED_DAY}), ({TRUNCATED_DAY + 1})))"
     " DISTRIBUTED BY HASH(shipment_id) BUCKETS 3"
 )
 # Each row of an answer is (measure, sender, count, sum).

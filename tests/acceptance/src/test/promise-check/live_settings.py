@@ -1,0 +1,67 @@
+"""ADMIN SET and SET GLOBAL. Every coordinator must show a value once it is acknowledged."""
+
+import collections
+import random
+import time
+
+import pymysql
+
+from assertions import check_equal
+from client import COORDINATORS, run_sql
+from faults import run_until_applied
+from schema_changes import try_statement
+from step_clients import count_error, events
+from step_model import PANELS
+
+# The default of each setting, followed by its other values.
+SETTINGS = {
+    "max_concurrent_moves": ["32", "0", "2"],
+    "max_concurrent_repairs": ["64", "8"],
+    "max_clones_per_node": ["4", "2", "8"],
+    "dead_node_grace_period": ["10m", "4s"],
+    "recycle_bin_retention": ["1d", "3s"],
+    "query_large_concurrency": ["6", "3", "12"],
+    "query_hedging_enabled": ["true", "false"],
+}
+# A statement with an unknown outcome can take effect after later ones.
+unacknowledged_values = collections.defaultdict(set)
+
+
+def read_everywhere(text):
+    """Yields the rows of each coordinator that answers, from a session that stays open."""
+    for index in COORDINATORS.copy():
+        try:
+            yield run_sql(text, index)
+        except (pymysql.MySQLError, OSError) as error:
+            count_error("listing", error)
+
+
+def change_value(kind, statement, name, value, listing, column_index):
+    if not try_statement(kind, statement):
+        unacknowledged_values[name].add(value)
+        return
+    for rows in read_everywhere(listing):
+        actual = str(rows[0][column_index])
+        if actual not in unacknowledged_values[name]:
+            check_equal(f"{listing} after {statement}", actual, value)
+
+
+def change_setting():
+    name = random.choice(list(SETTINGS))
+    value = random.choice(SETTINGS[name])
+    statement = f"ADMIN SET FRONTEND CONFIG ('{name}' = '{value}')"
+    if value == SETTINGS[name][0]:
+        statement = f"ADMIN RESET FRONTEND CONFIG ('{name}')"
+    change_value("ADMIN SET", statement, name, value, f"SHOW FRONTEND CONFIG LIKE '{name}'", 1)
+
+
+def disable_cache_briefly():
+    name = "enable_result_cache"
+    change_value("SET GLOBAL", f"SET GLOBAL {name} = false", name, "0", f"SELECT @@{name}", 0)
+    if not unacknowledged_values[name]:
+        for plan in read_everywhere(f"EXPLAIN ANALYZE {PANELS['shipments']}"):
+            check_equal(f"use of the disabled cache: {plan}", "source=" in str(plan), False)
+            events["plan without the cache"] += 1
+    time.sleep(1)
+    change_value("SET GLOBAL", f"UNSET GLOBAL VARIABLE {name}", name, "1", f"SELECT @@{name}", 0)
+    run_until_applied(f"UNSET GLOBAL VARIABLE {name}")
