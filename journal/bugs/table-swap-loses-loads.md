@@ -50,3 +50,9 @@ by chunks: the first chunk has no row for a partition, a load adds one in that c
 So a counterpart counts by itself only if it was overwritten or truncated after the write, and filled again. An `INSERT` of only the new rows is still refused, since its filter cannot be checked.
 
 - **Remains.** A copy through a file or a client counts from its first load, because no query names its source. A partition that both tables dropped with `FORCE` is refused.
+
+## A copy that was not yet visible
+
+An independent tester (a model) noticed that `REPLACE PARTITION` refuses a replacement with an invisible commit, and the swap did not. With two of the copy's three nodes paused,
+its commit replied `COMMITTED`, the swap was accepted, and `COUNT(*)` fell from 100,000 to 0 until the nodes resumed. The swap is now refused until the copy is visible,
+unless the replaced table has had no load. `DiscardedLoadTest.refusesSwapUntilCopyIsVisible` failed before the fix.

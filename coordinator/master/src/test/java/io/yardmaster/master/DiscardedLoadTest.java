@@ -54,6 +54,15 @@ class DiscardedLoadTest extends ActiveMasterTestBase {
   }
 
   @Test
+  void refusesSwapUntilCopyIsVisible() {
+    executeCommit(createCommit());
+    var _ = sendCommit(createCopy());
+
+    assertThat(swapTables(liveId, stagingId).getErrorMessage()).startsWith("Nothing was replaced");
+    assertThat(swapTables(liveId, stagingId).getErrorMessage()).isEmpty();
+  }
+
+  @Test
   void acceptsSwapAndItsReversalWithoutLaterLoad() {
     executeCommit(createCommit());
     executeCommit(createCopy());

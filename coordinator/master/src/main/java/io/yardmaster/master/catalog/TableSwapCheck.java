@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /**
  * Refuses REPLACE WITH TABLE if the replaced table has a write that its replacement may lack: a
- * load or a removal of rows, under its present name, after the copy began.
+ * load or a removal of rows, under its present name, after the copy began. Also refuses it while
+ * the copy is not yet visible.
  */
 final class TableSwapCheck {
   private static final long NO_COPY = Long.MAX_VALUE;
@@ -60,6 +61,7 @@ final class TableSwapCheck {
         check.checkLoads();
         check.checkPredecessorLoads();
         check.checkRemovals();
+        check.checkVisibility();
       }
     }
   }
@@ -76,7 +78,7 @@ final class TableSwapCheck {
           copyIndex == 0
               ? copyTimeMillis == 0 || partition.statistics().updateTimeMillis() > copyTimeMillis
               : isAfterCopy(partition.writes().lastLoadIndex(), partition.definition());
-      if (hasLaterLoad || partition.committedVersion() > partition.visibleVersion()) {
+      if (hasLaterLoad || hasInvisibleCommit(partition)) {
         throw createRefusal(
             "partition '%s' of table '%s' may have been loaded"
                 .formatted(partition.definition().getName(), table.name()),
@@ -114,6 +116,17 @@ final class TableSwapCheck {
                 .formatted(partition.definition().getName(), table.name()),
             "return");
       }
+    }
+  }
+
+  /** Queries would otherwise lack acknowledged rows until the copy's commit is published. */
+  private void checkVisibility() {
+    if (!listLoadedPartitions(table).isEmpty()
+        && listLoadedPartitions(replacement).stream().anyMatch(TableSwapCheck::hasInvisibleCommit)) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "Nothing was replaced: a load into table '%s' has committed but is not yet visible. Retry once it is"
+              .formatted(replacement.name()));
     }
   }
 
@@ -178,6 +191,10 @@ final class TableSwapCheck {
 
   private static boolean isLoaded(Partition partition) {
     return partition.committedVersion() > Partition.INITIAL_VERSION;
+  }
+
+  private static boolean hasInvisibleCommit(Partition partition) {
+    return partition.committedVersion() > partition.visibleVersion();
   }
 
   /** The partition keys of two tables are comparable if the results are equal. */
