@@ -11,6 +11,7 @@ from step_clients import count_error, events
 from step_model import DATABASE, PANELS, record_event
 
 USER, VISIBLE_TABLE = "analyst", "totals"
+PASSWORDS = {"root": "", USER: "analyst-password"}
 NODE_TABLES = ["slow_backends", "backend_latency"]
 ACTIVITY_TABLES = [
     f"{subject}_activity{suffix}"
@@ -20,7 +21,7 @@ ACTIVITY_TABLES = [
 
 
 def create_user():
-    run_until_applied(f"CREATE USER {USER}")
+    run_until_applied(f"CREATE USER {USER} IDENTIFIED BY '{PASSWORDS[USER]}'")
     run_until_applied(f"GRANT SELECT_PRIV ON {DATABASE}.{VISIBLE_TABLE} TO {USER}")
 
 
@@ -57,9 +58,9 @@ def check_table(cursor, user, table):
 
 
 def check_listings():
-    user = random.choice(["root", USER])
+    user = random.choice(list(PASSWORDS))
     try:
-        with connect(random.choice(COORDINATORS), user) as connection:
+        with connect(random.choice(COORDINATORS), user, PASSWORDS[user]) as connection:
             cursor = connection.cursor(pymysql.cursors.DictCursor)
             cursor.execute(PANELS[VISIBLE_TABLE])
             check_processes(cursor, user)

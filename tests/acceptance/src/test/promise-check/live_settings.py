@@ -31,6 +31,8 @@ def read_everywhere(text):
     """Yields the rows of each coordinator that answers, from a session that stays open."""
     for index in COORDINATORS.copy():
         try:
+            # A statement takes its variables before its own read barrier.
+            run_sql("SHOW DATABASES", index)
             yield run_sql(text, index)
         except (pymysql.MySQLError, OSError) as error:
             count_error("listing", error)

@@ -122,7 +122,8 @@ final class TableSwapCheck {
   /** Queries would otherwise lack acknowledged rows until the copy's commit is published. */
   private void checkVisibility() {
     if (!listLoadedPartitions(table).isEmpty()
-        && listLoadedPartitions(replacement).stream().anyMatch(TableSwapCheck::hasInvisibleCommit)) {
+        && listLoadedPartitions(replacement).stream()
+            .anyMatch(TableSwapCheck::hasInvisibleCommit)) {
       throw new YardmasterException(
           ErrorCode.CONFLICT,
           "Nothing was replaced: a load into table '%s' has committed but is not yet visible. Retry once it is"
