@@ -57,6 +57,10 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Repairing a pre-committed load](precommit-durability.md)
 - [Do the tests of the reported faults fail without their fixes?](reported-faults.md)
 - [Two-phase loads that share versions](shared-two-phase-loads.md)
+- [Overlapping read barriers](read-barrier.md)
+- [Draining nodes, and whether a stop is safe](maintenance.md)
+- [Settings that change without a restart](live-settings.md)
+- [Finding the slow node, table or statement](diagnosis.md)
 - [Remembering a diverged replica](diverged-replicas.md)
 - [Adopting a live tier](adoption.md)
 
@@ -84,6 +88,8 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [Two-phase loads of real size share a redo log](shared-precommits.md)
 - [Commit logs: proof on the nodes that a pre-commit has committed](commit-logs.md)
 - [Where the time of a checkpoint goes](checkpoints.md)
+- [The CPU time of a loaded row](write-cpu.md)
+- [Small loads against release 0.3.0](small-load-latency.md)
 - [Routine Load](routine-load.md)
 - [Transactions over several tables](explicit-transactions.md)
 
@@ -136,6 +142,9 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - [The cache after an overload](cache-overload.md)
 - [The result cache on disk](cache-on-disk.md)
 - [What BI queries cost the coordinators](bi-costs.md)
+- [The CPU time of dashboards](dashboard-cpu.md)
+- [Floods of costly queries](query-floods.md)
+- [Slow and saturated coordinators](slow-coordinators.md)
 
 ## Testing
 

@@ -23,7 +23,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [OPERATOR-24](bugs/operator-24.md) | A survivor that missed only DDL passes for current. | As for RA5. | `refusesAVoterThatMissedOnlyDefinitions` |
 | [Commit logs](commit-logs.md) | A recovery has no proof of a journaled or logged pre-commit, and stops until `--accept`, after a level 3 manifest, in a second recovery from one manifest, for a purged partition, or with too many nodes down. A repeated commit can then load the rows again. By reading, an entry on a node that was down throughout one recovery could prove a commit falsely in the next. One of nine recoveries had an unexplained `UNSAMPLED_NODE`. | [Tested](commits-test.md); no fix tried. | none |
 | [Zones](zones-test.md) | While a zone is lost, a recovery stops with `TOO_FEW_REPLICAS`. An export before the cut-over is final omits zones. | No fix tried. | none |
-| [Label notices](live-changes-test.md) | After a transaction over two tables, a `TRUNCATE` of one and their swap, a retry lacks the notice that rows were removed. `SHOW TRANSACTION` names only the first table. | Seed 263 of `ManifestRoundTripTest` shows the first. | none |
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
 | [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | No fix tried: nothing else names a node, and requiring all would let a dead one block the export. | `refusesToEmptyAPartitionOnAnUnnamedNode` |
 | [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | `recognizesPurgedPartitionWithOneReplica` |
@@ -48,22 +47,23 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
 | [Large groups](large-groups.md) | A partition's queue refuses its first load in each second, and any long chunked body, only after parsing it. An owner decodes a forwarded load before it reserves memory for it. | The refusal names no partition. | none |
-| [Indexes](bugs/index-stalls-partitions.md) | **To fix before level 4 is released.** Under concurrent loads, a stuck partition of an indexed table stalls its other partitions, for 5 s or more. Promise 5 names this exception. | Separate transactions no longer wait. [Groups probably still join them](master-test.md). | none |
-| [Indexes](bugs/index-fails-loads.md) | A streamed or ungrouped load fails, retryably, if only the index's replicas lose their majority during its write. `SHOW DATA`, `SHOW TABLETS` and `ADMIN CHECK TABLE` omit segments, and `information_schema.statistics` omits indexes. After a recovery, a former build stays `PAUSED` beside the new one. Shared CTEs and most joins use no index. | No fix tried. | none |
+| [Indexes](bugs/index-stalls-partitions.md) | A transaction that has committed rows together with their index entries stalls its partitions while the index's own tablet has no majority. | `DROP INDEX` releases it. | none |
+| [Indexes](bugs/index-fails-loads.md) | A streamed or ungrouped load fails, retryably, if only the index's replicas lose their majority during its write. After a recovery, a former build stays `PAUSED` beside the new one. Shared CTEs and most joins use no index. | No fix tried. | none |
 | [Heat moves](bugs/stream-after-heat-moves.md) | A stream fails, retryably, if its coordinator pauses for over 4 s while a move waits for it. Moves that a new master takes over may pause commits. | Shown in the simulator; the second by reading. | none |
-| [Small loads](comparison-0.3.0.md#small-loads-on-the-later-build) | Their median is 12% above that of 0.3.0, with 17% more CPU time on the coordinators. The p99 is no higher. | No single phase has the loss. Heat moves are one suspect. | none |
+| [Small loads](small-load-latency.md) | Beside 0.3.0, their median is 1 to 9% higher, with 14 to 24% more CPU time on the coordinators. | 72% of the added time is the JIT compiler's. An earlier start of groups did not pay. | none |
+| [Split retries](bugs/split-retries.md) | A table with a SUM column splits a repeated group into groups of 4 MiB that run alone. | Only the attempt knows whether it looked sums up. | none |
 | [INSERT VALUES](full-scale-writes.md) | A row of `INSERT ... VALUES` costs ten times a row of CSV. | It needs a second grammar for literals. | none |
 | [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
 | [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No fix tried. | none |
-| [Table swap](bugs/table-swap-loses-loads.md) | `REPLACE WITH TABLE` misses a load after a copy that stored no row, one before the last stage of a copy through a third table, and a later `TRUNCATE` or `DROP PARTITION`. It also refuses swaps that lose nothing, as after a catch-up copy. | Found by reading. The check compares only the times of loads. | none |
+| [Table swap](bugs/table-swap-loses-loads.md) | A copy through a file or a client counts only from its first load. A catch-up `INSERT` of only the new rows is refused, and so is a partition that both tables dropped with `FORCE`. | No query names the source, and a filter cannot be checked. | `table-swap.test` |
 | [Overloaded nodes](bugs/group-write-collapse.md) | Loads can time out in the first 30 s of a sudden overload. Streams have no `GroupWindow`. | The window learns from finished groups. | none |
 | [Write path](write-path-test.md) | A stream can fail retryably if it has left out two nodes, or if its pins are unanswered during a move. While memory is short, a stalled partial update that deletes and rewrites a key fails as invalid. | Found by reading. | none |
 | [Production traffic](production-traffic.md) | Once, at a load average of 200, 200 small two-phase writers got "No master answered". | Not reproduced. | none |
 | [Load input](load-input-test.md) | Binding a load's expressions has no reservation, and ignores `timeout`. `greatest` of empty numeric fields stores `''` in a text column. A table of one field refuses a lone row with a line break. | No fix tried. | none |
 | [Routine Load](routine-load-test.md) | At 535,000 rows a second, records are visible after 2 to 3 s, and 6 to 10 s at the p99. Batches of different tables share no transaction. After any recovery, the operator must find the offsets. Fetch responses are bounded but not reserved. A truncated Kafka partition is noticed across a pause only after its first batch. `ClientPatches` rewrites three calls of the Kafka client, so an upgrade must pass its test. | One batch of a partition is in flight; not profiled. | none |
-| [Rewrites](rewrites.md) | Deleted keys are not copied, so a table with a sequence column and deletions needs `discard_deleted_keys`. `CANCEL` of a bucket count keeps the finished partitions. A coordinator's death restarts the partitions in progress. Continuous staged pre-commits or large loads can starve the switch. A `TRUNCATE` that a switch overtakes fails retryably. One tablet is copied at a time. Caches and indexes are rebuilt after a switch. With one replica, the job waits for a dead node. | No fix tried. The simulator has no rewrites. | none |
-| [Widening](live-changes-test.md) | An open JSON load fails retryably if it has already streamed rows. A widened column costs a scan three to four times the CPU. Raising `replication_num` checks no disk space, and leaves redo logs at the old count. Each JSON block now takes a read barrier, which was not timed. | No fix tried. | none |
+| [Rewrites](rewrites.md) | Deleted keys are not copied, so a table with a sequence column and deletions needs `discard_deleted_keys`. `CANCEL` of a bucket count keeps the finished partitions. A coordinator's death restarts the partitions in progress. Continuous staged pre-commits or large loads can starve the switch. One tablet is copied at a time. Caches and indexes are rebuilt after a switch. With one replica, the job waits for a dead node. | No fix tried. The simulator has no rewrites. | none |
+| [Widening](live-changes-test.md) | An open JSON load fails retryably if it has already streamed rows. A widened column costs a scan three to four times the CPU. Raising `replication_num` checks no disk space, and leaves redo logs at the old count. | No fix tried. | none |
 | [Checkpoints](checkpoints.md) | On cores that were shared, 200 two-phase writers once all failed. A chunked two-phase load above 32 MiB logs its first part and reads it back, which was not timed. | Not examined. | none |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive, and two quotients that look equal are equal. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
@@ -80,16 +80,17 @@ monitoring, and memory estimates that no run has shown to fail.
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | [Cache costs](cache-costs.md) | Upserts of uniformly drawn keys that do not fit the key index are read from the nodes. Past the rate that those reads can follow, panels were slower than scans. | The wait for a rebuild is now limited, but that run was not repeated. | none |
-| [Many machines](many-machines.md) | **A peak that saturates the coordinators, or one slow coordinator, can collapse loads and panels** for tens of seconds or longer. Deltas and states that waiting queries retain are in no budget (S12), and an owner has no limit on routed queries. | [Three bounds](cache-overload.md) were added. Owners ignore a machine's capacity. | none |
-| [Costly queries](bi-costs.md) | A flood of queries whose filter is pulled up into a view with a group for each row delays loads and look-ups by seconds (G25), and none is answered. | Profiled once. A build has no early end. | none |
-| [Owners](query-owners.md) | A routed result over 4 MiB is computed twice, once for each shape in ten minutes. A routed query outlives its dead caller until its timeout. Each owner builds and rejects an oversized view by itself. A view whose rebuild is deferred scans without a bound. | No fix tried. | none |
+| [Slow coordinators](slow-coordinators.md) | A peak that saturates the coordinators delays loads and queries by seconds, until about 8 s after its end. What waiting queries retain is bounded by their number, not in bytes (S12). A slow coordinator still parses its own clients' bodies, and a saturated link lowers no weight. | Redirecting loads was not tried. | none |
+| [Costly queries](query-floods.md) | Under a flood of them, under half of the possible rate is answered. Keyed views do not check the cost of a pulled-up filter. Where publishes always exceed `target_publish_latency`, large scans and builds are slow for two to four minutes. | The pacer stays at its minimum while a third of the CPU is idle. | none |
+| [Owners](query-owners.md) | A routed result over 4 MiB is computed twice, once for each shape in ten minutes. Each owner builds and rejects an oversized view by itself. A view whose rebuild is deferred scans without a bound. | No fix tried. | none |
 | [Cache on disk](cache-on-disk.md) | A kill under load loses the entries of every busy partition. A coordinator that restarts alone does not get its tables back. Learned sizes are not saved. An arrangement's file keeps a dropped column. | Rows would have to be logged before their commit. | none |
 | Node memory | `answersCachedTopGroupsWithinMemoryOfScan` once got `MEMORY_LIMIT` in its uncached query, on a busy machine. | By reading, `ReplicaSelector` can put most groups on one node, and the retry does the same. | none |
 | [Key index](key-index-test.md) | Upserts with long strings cause gaps and drop the index while the delta logs are full. While an owner fails probes, every peer may fill an index of its own. | The memory estimate ignores string lengths. | none |
 | [Look-ups](look-up-test.md) | One cold start of the selective scenario collapsed, and one run had a partition stay at its version for over 5 s. | Both on an overloaded machine. The first did not recur; the second was not investigated. | none |
 | [Query after moves](bugs/query-after-moves.md) | A query that has returned rows fails if all replicas of a tablet have moved, one to a node that joined after it began. | Found by reading. | none |
 | [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction of a dimension, a panel's queries wait for its new join. A portal's top rows scan for over 14 refreshes. Top groups over a join cost time for each group. A join whose derived runs exceed a quarter of the cache is computed again at each refresh. | No fix tried. | none |
-| [BI queries](bi-costs.md) | After a cold start at G23's rate with a short warm-up, all substring searches failed once, and selective queries once had a p99 of 1.5 s. | The cause is not known. | none |
+| [BI queries](query-floods.md) | In the first half minute after a cold start at G23's rate, their p99 is up to 18 s. The keyed views of one table run on [two coordinators at most](dashboard-cpu.md). | They wait for first builds. Sharding by key was not tried. | none |
+| [View positions](bugs/view-column-order.md) | Two joined columns of one name are not told apart. A column that is renamed below a set operation fails the view. | No fix tried. | none |
 | [Keyed views](keyed-views.md) | They are not copied from peers. At a cold start, a portal's join builds and rejects a view for all customers. A key with half of a table's rows makes a refresh as slow as a scan, while `EXPLAIN` says `incremental`. An overflow in a row that the join excludes fails the scan but not the view. An error in one outer view drops those of its plan. | No fix tried. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
@@ -100,6 +101,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA8](bugs/ra8.md) | The background check compares no DOUBLE sums. | No fix tried: compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [Zones](zones-test.md) | A zone that returns after `stale_rowset_retention` copies whole replicas of busy tablets. Meanwhile heat moves skip its tablets. Commit logs and redo logs are not rebalanced over zones. A clone from a silent source holds its slots for its whole timeout. While only some nodes have a zone, rebalancing fills the others. | `CompactionHolds` covers six versions. | none |
 | [Stored epochs](master-test.md) | For up to 20 s after an election in a large cluster, a restarted node is noticed only when a command to it fails. A stopping coordinator can log a harmless `Event loop task failed`. | Found by reading; no fix tried. | none |
+| [Maintenance](maintenance.md) | With three racks, a log that was created during one drain can keep the next rack unsafe to stop. An export before the cut-over is final omits drains and setting overrides. | The first is from reading. | none |
+| [Diagnosis](diagnosis.md) | No node is named if half are slow, or if a disk only reads slowly. The console fetches 1.2 MB every 2 s for 3,000 tables. Many accounts evict each other's rows of `statement_activity`. | No fix tried. | none |
 | [Promise check](combined-check.md) | Five queries took 20 to 37 s after network faults. | Probably the check's own proxy, which is corrected. | none |
 | [Jobs](jobs-test.md) | A node that answers heartbeats but no scan holds each step of the replica check for an hour. A failed check raises no alert. A coordinator with `replica_check_interval=0s` cancels the passes that it is assigned. `RESUME JOB` of a finished job is error 1213. | No fix tried. | none |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
@@ -113,10 +116,10 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
-| [Release archive](shared-precommits-test.md) | It has no third-party notices, and about 45 of its jars contain no licence text. Some BSD licences require one. | No fix tried. | none |
+| [Release archive](shared-precommits-test.md) | `THIRD-PARTY.txt` names each library's licence and links to the library, but about 45 jars contain no licence text. Some BSD licences require one. | No fix tried. | none |
 | **Only before a final cut-over, or with data of earlier releases** | | | |
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit without a redo log regains no lost copy. | No call reads staged rows. | none; `PrecommitDurabilityTest` has the documented behavior |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | none |
 | [RE5](bugs/re5.md), [SQL-33](bugs/sql-33.md), [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md), [CLIENTS-7](bugs/clients-7.md) | DDL that ran below level 3 keeps its old effect on labels, views and column names; [upgrading](../docs/upgrading.md#what-older-data-lacks) lists it. | Old records replay to their old outcome. | The replay tests whose names end in `AtLevelTwo` |
-| [Table swap](bugs/table-swap-loses-loads.md) | At level 3, or for a copy that was loaded there, `REPLACE WITH TABLE` misses a load during the copy if none follows it. Neither does a master of 0.3.0 check any swap. A copy through a file counts only from the load of that file. | Level 3 has no index of a table's first load. | none |
+| [Table swap](bugs/table-swap-loses-loads.md) | At level 3, or for a copy that was loaded there, `REPLACE WITH TABLE` misses a load during the copy if none follows it. Neither does a master of 0.3.0 check any swap. | Level 3 has no index of a table's first load. | none |
 | [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`; none for the range |
