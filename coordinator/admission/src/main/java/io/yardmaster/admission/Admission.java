@@ -221,7 +221,8 @@ public final class Admission {
   }
 
   /** The result is cheap to call, and follows the live settings. */
-  static Supplier<AdmissionQueue.Limits> followLimits(ResourceGroup group, Settings settings) {
+  private static Supplier<AdmissionQueue.Limits> followLimits(
+      ResourceGroup group, Settings settings) {
     return settings.getOverrides().deriveValue(() -> readLimits(group, settings));
   }
 

@@ -46,9 +46,8 @@ public final class OwnedQueryLimiter {
     this.schedulingDelayNanos = schedulingDelayNanos;
     targetDelayNanos = settings.get(AdmissionSettings.TARGET_SCHEDULING_DELAY).toNanos();
     minLimit = Math.min(MAX_LIMIT, 2 * coreCount);
-    // The queries of a shape wait for its first build, which takes as long as a large query.
     Supplier<AdmissionQueue.Limits> limits =
-        Admission.followLimits(ResourceGroup.OWNED_QUERIES, settings);
+        settings.getOverrides().deriveValue(() -> readShapeLimits(settings));
     queue = admission.getQueue(ResourceGroup.OWNED_QUERIES);
     queuesByShape =
         CacheBuilder.newBuilder()
@@ -72,11 +71,13 @@ public final class OwnedQueryLimiter {
   /**
    * Blocks until a query of {@code planShape} may start, and returns the result of {@code query}.
    *
-   * @throws RejectedException if the user's queries have a backlog that is too long
+   * @throws RejectedException if the queue of the shape is full, or the user's queries have waited
+   *     too long for CPU time
    */
   public <T> T runQuery(long planShape, RequestControl control, Supplier<T> query) {
-    try (Permit _ = awaitPermit(queuesByShape.getUnchecked(planShape), control);
-        Permit permit = awaitPermit(queue, control)) {
+    try (Permit _ = control.awaitPermit(requestShapePermit(planShape, control.getUser()));
+        Permit permit =
+            control.awaitPermit(control.requestPermitWithinDeadline(ResourceGroup.OWNED_QUERIES))) {
       EventLoop.Cancellable timer = clock.schedule(MAX_HOLD_DURATION, permit::close);
       try {
         return query.get();
@@ -86,9 +87,22 @@ public final class OwnedQueryLimiter {
     }
   }
 
-  private static Permit awaitPermit(AdmissionQueue source, RequestControl control) {
-    return control.awaitPermit(
-        source.requestPermit(control.getUser(), 1, control.getRemainingTime().toNanos()));
+  Permit requestShapePermit(long planShape, String user) {
+    return queuesByShape.getUnchecked(planShape).requestPermit(user, 1);
+  }
+
+  /**
+   * The running queries of a shape may wait for a build, after which the whole queue is answered at
+   * once. So its delay shows no overload, and only a query's own timeout ends the wait. The
+   * guarantee keeps one user's scans from blocking another user's hits.
+   */
+  private static AdmissionQueue.Limits readShapeLimits(Settings settings) {
+    return new AdmissionQueue.Limits(
+        settings.get(AdmissionSettings.MAX_QUEUE_LENGTH),
+        "",
+        /* maxDelay= */ RequestControl.MAX_TIMEOUT,
+        /* timeout= */ RequestControl.MAX_TIMEOUT,
+        /* guaranteedAmount= */ 1);
   }
 
   private void adjustLimit() {

@@ -36,7 +36,7 @@ public final class RequestControl {
   private static final int ITERATIONS_PER_CHECK = 1_024;
 
   /** Keeps the deadline arithmetic far from overflow. */
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+  static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
   private final Admission admission;
   private final String user;

@@ -1,14 +1,20 @@
 package io.yardmaster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.common.Settings;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The queues have no room, so a query that would wait is rejected, and one thread suffices. */
+/**
+ * By default the queues have no room, so a query that would wait is rejected, and one thread
+ * suffices.
+ */
 class OwnedQueryLimiterTest {
   private static final int CORE_COUNT = 4;
   private static final int MAX_NESTED_COUNT = 100;
@@ -17,13 +23,7 @@ class OwnedQueryLimiterTest {
   private final Settings settings = Settings.DEFAULTS.with(AdmissionSettings.MAX_QUEUE_LENGTH, "0");
   private final Admission admission = new Admission(settings, new SimpleMeterRegistry(), clock);
   private Duration schedulingDelay = Duration.ZERO;
-  private final OwnedQueryLimiter limiter =
-      new OwnedQueryLimiter(
-          admission,
-          settings,
-          new SimpleMeterRegistry(),
-          () -> schedulingDelay.toNanos(),
-          CORE_COUNT);
+  private final OwnedQueryLimiter limiter = createLimiter(admission, settings);
 
   @Test
   void limitsEachShapeByItself() {
@@ -62,6 +62,47 @@ class OwnedQueryLimiterTest {
             });
 
     assertThat(admittedCount).isEqualTo(2 * CORE_COUNT);
+  }
+
+  @Test
+  void rejectsNoQueryOfAShapeDuringALongBuild() {
+    OwnedQueryLimiter defaultLimiter =
+        createLimiter(
+            new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock), Settings.DEFAULTS);
+    List<Permit> runningPermits = acquireAllShapePermits(defaultLimiter);
+    Permit earlyPermit = defaultLimiter.requestShapePermit(1, "user");
+
+    clock.advanceTime(Duration.ofSeconds(45));
+    Permit latePermit = defaultLimiter.requestShapePermit(1, "user");
+    clock.advanceTime(Duration.ofMinutes(10));
+
+    assertThat(List.of(earlyPermit, latePermit)).noneMatch(permit -> permit.getGrant().isDone());
+    runningPermits.forEach(Permit::close);
+    assertThat(List.of(earlyPermit, latePermit)).allMatch(Permit::isGranted);
+  }
+
+  @Test
+  void admitsOneQueryOfAnotherUserWhileAShapeHasNoFreePermit() {
+    assertThat(acquireAllShapePermits(limiter)).allMatch(Permit::isGranted);
+
+    assertThat(limiter.requestShapePermit(1, "other").isGranted()).isTrue();
+    assertThatThrownBy(() -> limiter.requestShapePermit(1, "other"))
+        .isInstanceOf(RejectedException.class);
+  }
+
+  private OwnedQueryLimiter createLimiter(Admission limitedAdmission, Settings limiterSettings) {
+    return new OwnedQueryLimiter(
+        limitedAdmission,
+        limiterSettings,
+        new SimpleMeterRegistry(),
+        () -> schedulingDelay.toNanos(),
+        CORE_COUNT);
+  }
+
+  private static List<Permit> acquireAllShapePermits(OwnedQueryLimiter source) {
+    return Stream.generate(() -> source.requestShapePermit(1, "user"))
+        .limit(OwnedQueryLimiter.MAX_RUNNING_PER_SHAPE)
+        .toList();
   }
 
   /** Calls {@code action} while {@code queryCount} queries of shape 1 are running. */
