@@ -1,10 +1,10 @@
 package io.yardmaster.cluster.ownership;
 
 import io.yardmaster.metadata.proto.Job;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +47,10 @@ public interface Ownership {
   void recordQuery(WorkKey key, long cpuNanos);
 
   /**
-   * Returns the tables whose queries have recently run here, and now all go to other coordinators.
+   * Returns the tables whose routed queries have recently run here, and now all go to other
+   * coordinators: by table id, the time since the last one ended.
    */
-  Set<Long> listFormerTableIds();
+  Map<Long, Duration> listFormerTables();
 
   /** Restores the master's assignments from {@code file}, and keeps that up to date. Blocks. */
   void attachPlanFile(OwnerPlanFile file);

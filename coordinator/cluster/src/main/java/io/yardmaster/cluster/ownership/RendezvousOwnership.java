@@ -1,13 +1,14 @@
 package io.yardmaster.cluster.ownership;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Comparators;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.proto.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -127,15 +128,18 @@ public final class RendezvousOwnership implements Ownership {
   }
 
   @Override
-  public Set<Long> listFormerTableIds() {
-    long minNanos = clock.nanoTime() - QUERY_HISTORY_DURATION.toNanos();
+  public Map<Long, Duration> listFormerTables() {
+    long nowNanos = clock.nanoTime();
+    long minNanos = nowNanos - QUERY_HISTORY_DURATION.toNanos();
     queryNanosByKey.values().removeIf(nanos -> nanos - minNanos < 0);
     OwnerRanking ranking = exchange.getRanking();
     List<String> addresses = listEligibleOwners();
-    Set<Long> tableIds = new HashSet<>();
+    Map<Long, Duration> idleTimesByTableId = new HashMap<>();
     Set<Long> ownedTableIds = new HashSet<>();
-    for (WorkKey key : queryNanosByKey.keySet()) {
-      tableIds.add(key.tableId());
+    for (Map.Entry<WorkKey, Long> query : queryNanosByKey.entrySet()) {
+      WorkKey key = query.getKey();
+      idleTimesByTableId.merge(
+          key.tableId(), Duration.ofNanos(nowNanos - query.getValue()), Comparators::min);
       if (!ownedTableIds.contains(key.tableId())
           && ranking
               .rankOwners(key, addresses, OwnerRanking.QUERY_OWNER_COUNT)
@@ -143,7 +147,8 @@ public final class RendezvousOwnership implements Ownership {
         ownedTableIds.add(key.tableId());
       }
     }
-    return Sets.difference(tableIds, ownedTableIds);
+    idleTimesByTableId.keySet().removeAll(ownedTableIds);
+    return idleTimesByTableId;
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OwnerPlan;
 import io.yardmaster.common.EventLoop;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,8 +25,6 @@ import org.junit.jupiter.api.Test;
 class RendezvousOwnershipTest {
   private static final long TABLE_ID = 7;
   private static final long MAX_GROUP_BYTES = 1 << 20;
-  private static final EventLoop STOPPED_CLOCK =
-      Reflection.newProxy(EventLoop.class, (_, _, _) -> 0L);
 
   /** The first two have equal hash codes. */
   private final List<String> addresses =
@@ -33,6 +32,7 @@ class RendezvousOwnershipTest {
 
   private final Set<String> unhealthyAddresses = new HashSet<>();
   private final OwnerExchange exchange = new OwnerExchange();
+  private long nowNanos;
 
   @Test
   void choosesSameOwnersAsFeatureLevel3OnEveryCoordinator() {
@@ -81,12 +81,14 @@ class RendezvousOwnershipTest {
     List<String> others = addresses.stream().filter(not(ownAddress::equals)).limit(2).toList();
     Ownership ownership = createOwnership(ownAddress);
     ownership.recordQuery(first, 1);
+    nowNanos += 100;
     ownership.recordQuery(second, 1);
+    nowNanos += 20;
 
     assignOwners(Map.of(first, others));
-    assertThat(ownership.listFormerTableIds()).isEmpty();
+    assertThat(ownership.listFormerTables()).isEmpty();
     assignOwners(Map.of(first, others, second, others));
-    assertThat(ownership.listFormerTableIds()).containsExactly(TABLE_ID);
+    assertThat(ownership.listFormerTables()).isEqualTo(Map.of(TABLE_ID, Duration.ofNanos(20)));
   }
 
   @Test
@@ -173,7 +175,7 @@ class RendezvousOwnershipTest {
                 .map(address -> CoordinatorStatus.newBuilder().setRpcAddress(address).build())
                 .toList(),
         address -> !unhealthyAddresses.contains(address),
-        STOPPED_CLOCK,
+        Reflection.newProxy(EventLoop.class, (_, _, _) -> nowNanos),
         exchange);
   }
 }

@@ -64,7 +64,7 @@ public interface ResultCacheFactory {
               virtualThreads,
               buildExecutor,
               () -> ThreadLocalRandom.current().nextLong(),
-              cluster.ownership()::listFormerTableIds,
+              cluster.ownership()::listFormerTables,
               cluster.health()::raiseAlert),
           cluster,
           savesEntries ? disk : null);

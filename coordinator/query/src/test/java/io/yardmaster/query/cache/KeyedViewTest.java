@@ -261,16 +261,24 @@ class KeyedViewTest {
   }
 
   @Test
+  void keepsAViewThatWasUsedAfterItsTableMoved() {
+    moveAllTables();
+    fixture.advanceClock(Duration.ofSeconds(1));
+    buildView(createJoin(Kind.INNER));
+
+    fixture.advanceClock(Duration.ofMinutes(2));
+
+    assertThat(getKeyedBytes()).isPositive();
+    assertThat(runQuery(createJoin(Kind.INNER), warehouse.getImage())).isTrue();
+  }
+
+  @Test
   void releasesAViewWhoseTableHasMoved() {
     buildView(createJoin(Kind.INNER));
     fixture.advanceClock(Duration.ofMinutes(2));
     assertThat(getKeyedBytes()).isPositive();
 
-    warehouse
-        .getImage()
-        .partitions()
-        .values()
-        .forEach(partition -> fixture.formerTableIds.add(partition.tableId()));
+    moveAllTables();
     fixture.advanceClock(Duration.ofMinutes(2));
 
     assertNothingIsRetained();
@@ -397,6 +405,14 @@ class KeyedViewTest {
 
   private static AggregateCall createCount() {
     return new AggregateCall(AggregateCall.Kind.COUNT, List.of(), false, List.of(), Types.BIGINT);
+  }
+
+  private void moveAllTables() {
+    warehouse
+        .getImage()
+        .partitions()
+        .values()
+        .forEach(partition -> fixture.moveTable(partition.tableId()));
   }
 
   private void buildView(LogicalPlan plan) {

@@ -477,13 +477,25 @@ class ResultCacheTest {
   }
 
   @Test
+  void keepsAnEntryThatWasUsedAfterItsTableMoved() {
+    runRepeatedly(dashboard, 2);
+    fixture.moveTable(events.id());
+    fixture.advanceClock(Duration.ofSeconds(1));
+    runRepeatedly(dashboard, 1);
+
+    fixture.advanceClock(Duration.ofSeconds(30));
+
+    assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
+  }
+
+  @Test
   void releasesTheIdleEntriesOfATableThatHasMoved() {
     runRepeatedly(dashboard, 2);
     fixture.advanceClock(Duration.ofSeconds(30));
     assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
     runRepeatedly(dashboard, 1);
 
-    fixture.formerTableIds.add(events.id());
+    fixture.moveTable(events.id());
     fixture.advanceClock(Duration.ofSeconds(10));
     assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
     fixture.advanceClock(Duration.ofSeconds(20));

@@ -2,6 +2,7 @@ package io.yardmaster.query.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Gauge;
@@ -26,9 +27,9 @@ import io.yardmaster.resultcache.store.ResultCache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -46,7 +47,7 @@ public final class ExecutorFixture {
   public final FakeStorageNodes nodes;
   public final FakeDeltaSource deltas;
   public final List<String> alerts = new CopyOnWriteArrayList<>();
-  public final Set<Long> formerTableIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Long> moveNanosByTableId = new ConcurrentHashMap<>();
   public final Admission admission;
   public final QueryExecutor executor;
   private ResultCache cache;
@@ -97,7 +98,7 @@ public final class ExecutorFixture {
                             Runnable::run,
                             Runnable::run,
                             new Random(1),
-                            () -> formerTableIds,
+                            this::listFormerTables,
                             alerts::add),
                         disk));
   }
@@ -158,6 +159,19 @@ public final class ExecutorFixture {
     while (!end.isDone()) {
       eventLoop.runNextTimer();
     }
+  }
+
+  /**
+   * Declares that the last routed query of {@code tableId} has ended, and that its owners have
+   * changed.
+   */
+  public void moveTable(long tableId) {
+    moveNanosByTableId.put(tableId, eventLoop.nanoTime());
+  }
+
+  private Map<Long, Duration> listFormerTables() {
+    long nowNanos = eventLoop.nanoTime();
+    return Maps.transformValues(moveNanosByTableId, nanos -> Duration.ofNanos(nowNanos - nanos));
   }
 
   public double getCount(String counterName, String... tags) {

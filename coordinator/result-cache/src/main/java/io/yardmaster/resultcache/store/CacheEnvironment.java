@@ -5,7 +5,8 @@ import io.yardmaster.admission.Admission;
 import io.yardmaster.common.Settings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
-import java.util.Set;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,7 +20,8 @@ import java.util.random.RandomGenerator;
  * @param scannerFactory returns a scanner for an image's partitions that depends on no query
  * @param advanceExecutor runs the short tasks for which a query waits
  * @param buildExecutor runs the tasks that may compute for seconds
- * @param formerTableIds the tables whose queries have moved to other coordinators
+ * @param formerTables the time since the last routed query of each table whose queries have moved
+ *     to other coordinators
  * @param alertSink reports a problem to the operator
  */
 public record CacheEnvironment(
@@ -32,5 +34,5 @@ public record CacheEnvironment(
     Executor advanceExecutor,
     Executor buildExecutor,
     RandomGenerator random,
-    Supplier<Set<Long>> formerTableIds,
+    Supplier<Map<Long, Duration>> formerTables,
     Consumer<String> alertSink) {}

@@ -9,8 +9,9 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,14 +111,16 @@ final class EntryStore {
   }
 
   /**
-   * Removes the entries of the selected partitions that no query has used for {@code minIdleTime}.
+   * Removes the entries that no query has used for the time that {@code maxIdleTimes} has for their
+   * partition's id, if any.
    */
-  void removeIdleEntries(LongPredicate partitionIdFilter, Duration minIdleTime) {
+  void removeIdleEntries(LongFunction<Optional<Duration>> maxIdleTimes) {
     long nowNanos = services.clock().nanoTime();
     for (CacheEntry entry : entries.values()) {
-      if (partitionIdFilter.test(entry.getKey().partitionId())
+      Optional<Duration> maxIdleTime = maxIdleTimes.apply(entry.getKey().partitionId());
+      if (maxIdleTime.isPresent()
           && !entry.isBuilding()
-          && entry.getStatistics().getIdleTime(nowNanos).compareTo(minIdleTime) > 0) {
+          && entry.getStatistics().getIdleTime(nowNanos).compareTo(maxIdleTime.get()) >= 0) {
         removeEntry(entry);
       }
     }

@@ -121,7 +121,7 @@ final class KeyedEntry {
 
   /** Returns false while a build runs, since queries may be waiting for it. */
   synchronized boolean isUnusedFor(Duration duration) {
-    return services.getNanoTime() - lastUseNanos > duration.toNanos()
+    return services.getNanoTime() - lastUseNanos >= duration.toNanos()
         && queues.stream().allMatch(queue -> queue.getBuildEnd().isDone());
   }
 

@@ -14,7 +14,8 @@ import io.yardmaster.resultcache.keyed.KeyedView;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** The entries of all keyed views, and the arrangements that they share. Thread-safe. */
 public final class KeyedViewStore {
@@ -101,16 +102,16 @@ public final class KeyedViewStore {
   }
 
   /** Like {@link EntryStore#removeIdleEntries}. Their arrangements expire a minute later. */
-  void removeIdleEntries(LongPredicate partitionIdFilter, Duration minIdleTime) {
+  void removeIdleEntries(LongFunction<Optional<Duration>> maxIdleTimes) {
     entries
         .asMap()
         .values()
         .removeIf(
             entry ->
-                entry.isUnusedFor(minIdleTime)
-                    && entry.getView().sources().stream()
-                        .flatMap(source -> source.partitionIds().stream())
-                        .anyMatch(partitionIdFilter::test));
+                entry.getView().sources().stream()
+                    .flatMap(source -> source.partitionIds().stream())
+                    .flatMap(partitionId -> maxIdleTimes.apply(partitionId).stream())
+                    .anyMatch(entry::isUnusedFor));
   }
 
   void removeAllEntries() {

@@ -1,12 +1,12 @@
 package io.yardmaster.resultcache.store;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.disk.DiskCache;
 import io.yardmaster.resultcache.disk.DiskContext;
@@ -15,10 +15,11 @@ import io.yardmaster.resultcache.keyfilter.KeyFilters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,20 +211,24 @@ public final class ResultCache {
         .schedule(SWEEP_INTERVAL, () -> environment.buildExecutor().execute(this::sweepEntries));
   }
 
-  /** A coordinator that has lost a table for lack of CPU time must stop following its loads. */
+  /**
+   * A coordinator that has lost a table for lack of CPU time must stop following its loads. An
+   * entry that was used after the table's last routed query stays: it serves a query that has no
+   * owner, or a join with a table that this coordinator owns.
+   */
   private void removeMovedEntries() {
-    Set<Long> tableIds = environment.formerTableIds().get();
-    if (tableIds.isEmpty()) {
+    Map<Long, Duration> idleTimesByTableId = environment.formerTables().get();
+    if (idleTimesByTableId.isEmpty()) {
       return;
     }
     MetadataImage image = environment.newestImage().get();
-    LongPredicate hasMoved =
-        partitionId -> {
-          Partition partition = image.partitions().get(partitionId);
-          return partition != null && tableIds.contains(partition.tableId());
-        };
-    store.removeIdleEntries(hasMoved, MOVED_ENTRY_RETENTION);
-    keyedViews.removeIdleEntries(hasMoved, MOVED_ENTRY_RETENTION);
+    LongFunction<Optional<Duration>> maxIdleTimes =
+        partitionId ->
+            Optional.ofNullable(image.partitions().get(partitionId))
+                .map(partition -> idleTimesByTableId.get(partition.tableId()))
+                .map(idleTime -> Comparators.max(idleTime, MOVED_ENTRY_RETENTION));
+    store.removeIdleEntries(maxIdleTimes);
+    keyedViews.removeIdleEntries(maxIdleTimes);
   }
 
   private void sweepEntries() {

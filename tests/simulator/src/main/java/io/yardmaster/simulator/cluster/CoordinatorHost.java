@@ -161,7 +161,7 @@ public final class CoordinatorHost extends Host {
             loop,
             background,
             scheduler.getRandom(),
-            context.ownership()::listFormerTableIds,
+            context.ownership()::listFormerTables,
             alert -> loop.execute(() -> scheduler.checkRule(false, Rule.S13, "%s", alert))),
         context,
         /* disk= */ null);
