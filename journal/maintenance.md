@@ -29,7 +29,7 @@ The master cannot find a moved node by itself, because no message of a node has 
 
 The first version kept all rebalancing away from tablets with a drained replica. With three racks, a partition that is created during the first drain has two replicas in another rack. Draining that rack then
 blocked the move that would have made it safe, so the documented procedure would have waited for ever. The benchmark did not show it; we found it by reading. `DrainTest` has the case.
-Redo logs are still not moved: one with two replicas in the rack stays unsafe until its loads are committed or aborted.
+That fix still [left out logs and young partitions](bugs/drained-rack-never-safe.md).
 
 ## Measurements
 

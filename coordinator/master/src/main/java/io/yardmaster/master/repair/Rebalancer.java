@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,6 +99,7 @@ final class Rebalancer {
   private final LongSet fullNodeIds = new LongOpenHashSet();
 
   private final List<Move> moves = new ArrayList<>();
+  private final LongSet separatedPartitionIds = new LongOpenHashSet();
 
   private Rebalancer(ClusterView cluster, CopyBudget budget, long seed) {
     this.cluster = cluster;
@@ -123,6 +123,7 @@ final class Rebalancer {
   }
 
   private List<Move> planRound() {
+    separateDrainedReplicas();
     Iterator<Partition> partitions = samplePartitions().iterator();
     List<TabletGroup> groupsWithoutDestination = new ArrayList<>();
     while (partitions.hasNext() && moves.size() < MAX_MOVES_PER_ROUND) {
@@ -132,12 +133,9 @@ final class Rebalancer {
           if (!tryMove(group)) {
             groupsWithoutDestination.add(group);
           }
-        } else if (group.holders().stream()
-            .allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()))) {
+        } else if (hasOnlyLiveOrRetainedHolders(group)) {
           // Balance can wait until a lost zone returns, but a full disk would stop the loads.
-          if (!trySeparateDrainedHolders(group)) {
-            groupsWithoutDestination.add(group);
-          }
+          groupsWithoutDestination.add(group);
         }
       }
     }
@@ -163,9 +161,15 @@ final class Rebalancer {
                 partition ->
                     !cluster.heat().hasLongRetainedHistory(partition)
                         || fullNodeIds.longStream().anyMatch(partition.layout()::hasReplicaOn))
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(partitions, random);
-    return partitions.subList(0, Math.min(partitions.size(), SAMPLED_PARTITION_COUNT));
+            .filter(partition -> !separatedPartitionIds.contains(partition.id()))
+            .toList();
+    return selectSample(partitions);
+  }
+
+  private List<Partition> selectSample(List<Partition> partitions) {
+    List<Partition> shuffled = new ArrayList<>(partitions);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, Math.min(shuffled.size(), SAMPLED_PARTITION_COUNT));
   }
 
   /** Returns all partitions of a small cluster, and otherwise random ones of random live nodes. */
@@ -224,8 +228,28 @@ final class Rebalancer {
 
   /**
    * A partition that was created during the previous rack's drain can have two replicas in the rack
-   * that is drained now. That rack is not safe to stop until one of them has moved.
+   * that is drained now. That rack is not safe to stop until one of them has moved, so this also
+   * covers logs and long histories, which no other move touches.
    */
+  private void separateDrainedReplicas() {
+    for (Partition partition :
+        selectSample(DrainedPartitions.listWithTwoDrainedReplicas(cluster.index()))) {
+      for (TabletGroup group :
+          TabletGroup.listGroups(cluster.image(), partition, cluster.groupSize())) {
+        if (moves.size() < MAX_MOVES_PER_ROUND
+            && hasOnlyLiveOrRetainedHolders(group)
+            && trySeparateDrainedHolders(group)) {
+          separatedPartitionIds.add(partition.id());
+        }
+      }
+    }
+  }
+
+  private boolean hasOnlyLiveOrRetainedHolders(TabletGroup group) {
+    return group.holders().stream()
+        .allMatch(node -> isLive(node) || cluster.retainedNodeIds().contains(node.getId()));
+  }
+
   private boolean trySeparateDrainedHolders(TabletGroup group) {
     List<StorageNode> sources = group.holders().stream().filter(StorageNode::getDrained).toList();
     if (sources.size() < 2) {

@@ -17,6 +17,7 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,21 @@ class RebalancerTest {
 
     assertThat(planMoves(image, 6, HeatMap.EMPTY)).isNotEmpty();
     assertThat(planMoves(image, 6, createHeat(Map.of(), LongSet.of(1, 2)))).isEmpty();
+  }
+
+  @Test
+  void separatesDrainedHoldersInOneRoundDespiteSamplingAndLongRetainedHistory() {
+    MetadataImage placed = createImage(6, 20_000, partitionId -> partitionId == 7 ? 1 : 4);
+    PSortedMap<Long, StorageNode> nodes = placed.nodes();
+    for (long id = 1; id <= 2; id++) {
+      nodes = nodes.plus(id, placed.getNode(id).toBuilder().setRack("r1").setDrained(true).build());
+    }
+    MetadataImage image = createImage(nodes, placed.partitions());
+
+    assertThat(planMoves(image, 4, createHeat(Map.of(), LongSet.of(7))))
+        .filteredOn(move -> move.tablet().partitionId() == 7)
+        .hasSize(BUCKET_COUNT)
+        .allMatch(move -> move.sourceNodeId() <= 2);
   }
 
   @Test
@@ -222,12 +238,16 @@ class RebalancerTest {
 
   private static List<Move> planMoves(
       MetadataImage image, int destinationCount, HeatMap heat, CopyBudget budget) {
-    List<StorageNode> nodes = List.copyOf(image.nodes().values());
+    List<StorageNode> nodes =
+        image.nodes().values().stream().filter(node -> !node.getDrained()).toList();
     return Rebalancer.planMoves(
         new Rebalancer.ClusterView(
             ReplicaIndex.EMPTY.withImage(image),
             nodes,
-            /* retainedNodeIds= */ LongSet.of(),
+            /* retainedNodeIds= */ LongOpenHashSet.toSet(
+                image.nodes().values().stream()
+                    .filter(StorageNode::getDrained)
+                    .mapToLong(StorageNode::getId)),
             nodes.subList(0, destinationCount),
             LongSet.of(),
             LongSet.of(),

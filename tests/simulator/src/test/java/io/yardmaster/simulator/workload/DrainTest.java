@@ -3,6 +3,12 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.stream.TwoPhaseCommit;
+import io.yardmaster.metadata.CommitLogs;
+import io.yardmaster.metadata.PrecommitRedoLogs;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.master.context.MasterSettings;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -25,6 +31,7 @@ class DrainTest extends ScriptedFixture {
   @Override
   Settings createSettings() {
     return super.createSettings()
+        .with(IngestSettings.MAX_LOGGED_LOAD_BYTES, "32MiB")
         .with(MasterSettings.MAX_CONCURRENT_MOVES, "32")
         .with(MasterSettings.PLACEMENT_GROUP_SIZE, "1");
   }
@@ -59,14 +66,7 @@ class DrainTest extends ScriptedFixture {
 
   @Test
   void separatesReplicasThatShareTheNextDrainedRack() {
-    List<NodeHost> nodes = Stream.generate(this::addNode).limit(6).toList();
-    for (int index = 0; index < nodes.size(); index++) {
-      Command.Builder tag = Command.newBuilder();
-      tag.getModifyNodesBuilder()
-          .addAddresses(nodes.get(index).getAddress())
-          .setRack("r" + index / 2);
-      executeCommand(tag);
-    }
+    List<NodeHost> nodes = addNodesInRacksOfTwo(6);
     List<NodeHost> firstRack = nodes.subList(0, 2);
     List<NodeHost> secondRack = nodes.subList(2, 4);
     firstRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder()));
@@ -79,6 +79,33 @@ class DrainTest extends ScriptedFixture {
     scheduler.runFor(SETTLE_TIME);
 
     assertThat(countReplicasOfEachTablet(secondRack)).containsOnly(1L);
+  }
+
+  @Test
+  void separatesLogReplicasThatShareTheNextDrainedRack() {
+    List<NodeHost> nodes = addNodesInRacksOfTwo(5);
+    List<NodeHost> firstRack = nodes.subList(0, 2);
+    List<NodeHost> secondRack = nodes.subList(2, 4);
+    firstRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder()));
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+    long txnId = loadRow(/* twoPhase= */ true).txnId();
+    assertThat(cluster.getCommittedImage().partitions().values())
+        .anyMatch(CommitLogs::isCommitLog)
+        .anyMatch(PrecommitRedoLogs::isRedoLog);
+    secondRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder()));
+    assertThat(countReplicasOfEachTablet(secondRack)).containsOnly(2L);
+
+    firstRack.forEach(node -> drainNode(node, Command.DrainNodes.newBuilder().setCancel(true)));
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(countReplicasOfEachTablet(secondRack)).containsOnly(1L);
+    secondRack.forEach(node -> node.getProcess().kill());
+    CoordinatorHost.Services services = getServices();
+    TwoPhaseCommit.Result result =
+        getResult(
+            new TwoPhaseCommit(services.loads())
+                .commitTransaction(services.context().metadata().getTransaction(txnId)));
+    assertThat(result.state()).isEqualTo(TransactionState.VISIBLE);
   }
 
   @Test
@@ -144,8 +171,21 @@ class DrainTest extends ScriptedFixture {
     executeCommand(Command.newBuilder().setDrainNodes(command.addAddresses(node.getAddress())));
   }
 
+  private List<NodeHost> addNodesInRacksOfTwo(int nodeCount) {
+    List<NodeHost> nodes = Stream.generate(this::addNode).limit(nodeCount).toList();
+    for (int index = 0; index < nodes.size(); index++) {
+      Command.Builder tag = Command.newBuilder();
+      tag.getModifyNodesBuilder()
+          .addAddresses(nodes.get(index).getAddress())
+          .setRack("r" + index / 2);
+      executeCommand(tag);
+    }
+    return nodes;
+  }
+
   private List<Long> countReplicasOfEachTablet(List<NodeHost> nodes) {
-    return getPartition().layout().getTablets().stream()
+    return cluster.getCommittedImage().partitions().values().stream()
+        .flatMap(partition -> partition.layout().getTablets().stream())
         .map(
             tablet -> tablet.replicas().stream().map(this::getHost).filter(nodes::contains).count())
         .toList();
