@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
-/** Finds the partitions and logs that would lose two replicas of a tablet with the drained nodes. */
+/**
+ * Finds the partitions and logs that would lose two replicas of a tablet with the drained nodes.
+ */
 final class DrainedPartitions {
   private DrainedPartitions() {}
 

@@ -12,6 +12,7 @@ import io.yardmaster.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Reserves the memory of one statement's syntax trees and plans. Confined to the statement's
@@ -31,6 +32,7 @@ public final class ParseTreeMemory {
   private final RequestControl control;
   private final Budget budget;
   private final List<Permit> permits = new ArrayList<>();
+  private final List<Permit> resultPermits = new ArrayList<>();
   private long heldBytes;
 
   ParseTreeMemory(Admission admission, RequestControl control) {
@@ -79,10 +81,45 @@ public final class ParseTreeMemory {
   public void reserveBytes(ResourceGroup group, long byteCount) {
     Permit permit = control.requestPermit(group, byteCount);
     permits.add(permit);
-    if (!permit.isGranted() && heldBytes > budget.getLimit() / MAX_WAITING_SHARE_DIVISOR) {
+    awaitPermit(permit, byteCount, mayWait());
+    heldBytes += byteCount;
+  }
+
+  /**
+   * Reserves {@code estimatedBytes} while {@code fetch} runs, and then the size of its result until
+   * the statement ends, because a client may read the rows slowly.
+   */
+  public <T> T fetchReserved(long estimatedBytes, Supplier<T> fetch, ToLongFunction<T> getBytes) {
+    Permit permit = reserveResultBytes(estimatedBytes, mayWait() && resultPermits.isEmpty());
+    T result = fetch.get();
+    long byteCount = Math.max(1, getBytes.applyAsLong(result));
+    permit.shrinkTo(byteCount);
+    if (byteCount > estimatedBytes) {
+      var _ = reserveResultBytes(byteCount - estimatedBytes, /* mayWait= */ false);
+    }
+    return result;
+  }
+
+  /** Releases the memory of {@link #fetchReserved}. */
+  void releaseResults() {
+    resultPermits.forEach(Permit::close);
+  }
+
+  private Permit reserveResultBytes(long byteCount, boolean mayWait) {
+    Permit permit = control.requestPermit(ResourceGroup.RETAINED_PARSE_TREES, byteCount);
+    resultPermits.add(permit);
+    awaitPermit(permit, byteCount, mayWait);
+    return permit;
+  }
+
+  private void awaitPermit(Permit permit, long byteCount, boolean mayWait) {
+    if (!permit.isGranted() && !mayWait) {
       throw budget.rejectAmount(byteCount);
     }
     control.awaitPermit(permit);
-    heldBytes += byteCount;
+  }
+
+  private boolean mayWait() {
+    return heldBytes <= budget.getLimit() / MAX_WAITING_SHARE_DIVISOR;
   }
 }

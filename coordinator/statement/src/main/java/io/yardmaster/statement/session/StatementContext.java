@@ -277,6 +277,7 @@ public final class StatementContext implements AutoCloseable {
 
   @Override
   public void close() {
+    parseTreeMemory.releaseResults();
     session.endStatement(keepsWarnings ? session.getWarnings() : warnings);
   }
 

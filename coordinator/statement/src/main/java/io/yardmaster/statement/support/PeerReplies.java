@@ -1,14 +1,12 @@
 package io.yardmaster.statement.support;
 
 import com.google.protobuf.MessageLite;
-import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.statement.security.Privilege;
-import io.yardmaster.statement.session.ParseTreeMemory;
 import io.yardmaster.statement.session.StatementContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,11 +21,14 @@ import java.util.function.Supplier;
  *
  * @param missingCoordinators the names of those that are dead, late or were not asked
  */
-public record PeerReplies<R>(List<R> replies, List<String> missingCoordinators) {
+public record PeerReplies<R extends MessageLite>(
+    List<R> replies, List<String> missingCoordinators) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** About the size of a coordinator's largest reply. */
   private static final long REPLY_BYTES = 2 << 20;
+
+  private static final long HEAP_BYTES_PER_SERIALIZED_BYTE = 3;
 
   /**
    * Calls this coordinator and, from {@link Feature#CLUSTER_ACTIVITY}, its live peers. The future
@@ -62,21 +63,18 @@ public record PeerReplies<R>(List<R> replies, List<String> missingCoordinators) 
    * Starts {@code calls} once their replies fit the memory, and warns of missing coordinators. An
    * administrator does not wait for memory, in order to find the statements that hold it.
    */
-  public static <R> List<R> awaitReplies(
+  public static <R extends MessageLite> List<R> awaitReplies(
       StatementContext context, Supplier<CompletableFuture<PeerReplies<R>>> calls) {
-    ParseTreeMemory memory = context.getParseTreeMemory();
+    Supplier<PeerReplies<R>> fetch = () -> context.awaitResult(calls.get());
     PeerReplies<R> result =
-        memory.runScoped(
-            () -> {
-              if (!context
-                  .getIdentity()
-                  .hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV)) {
-                memory.reserveBytes(
-                    ResourceGroup.RETAINED_PARSE_TREES,
-                    REPLY_BYTES * (1 + context.getCluster().listLivePeerAddresses().size()));
-              }
-              return context.awaitResult(calls.get());
-            });
+        context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV)
+            ? fetch.get()
+            : context
+                .getParseTreeMemory()
+                .fetchReserved(
+                    REPLY_BYTES * (1 + context.getCluster().listLivePeerAddresses().size()),
+                    fetch,
+                    PeerReplies::estimateHeapBytes);
     if (!result.missingCoordinators().isEmpty()) {
       context.addWarning(
           "The listing omits coordinators that did not answer, or are not asked below feature level %d: %s"
@@ -85,6 +83,11 @@ public record PeerReplies<R>(List<R> replies, List<String> missingCoordinators) 
                   String.join(", ", result.missingCoordinators())));
     }
     return result.replies();
+  }
+
+  private long estimateHeapBytes() {
+    return HEAP_BYTES_PER_SERIALIZED_BYTE
+        * replies.stream().mapToLong(MessageLite::getSerializedSize).sum();
   }
 
   private static String getName(CoordinatorStatus member) {

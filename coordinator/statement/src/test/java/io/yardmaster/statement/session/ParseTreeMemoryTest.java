@@ -47,6 +47,31 @@ class ParseTreeMemoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 300 << 10})
+  void reservesFetchedResultUntilItIsReleased(long resultBytes) {
+    Budget budget = admission.getMemory(MemoryShare.PARSE_TREES);
+
+    var _ =
+        memory.runScoped(() -> memory.fetchReserved(100 << 10, () -> resultBytes, Long::longValue));
+
+    assertThat(budget.getUsedAmount()).isEqualTo(resultBytes);
+    memory.releaseResults();
+    assertThat(budget.getUsedAmount()).isZero();
+  }
+
+  @Test
+  void rejectsFetchedResultThatExceedsTheFreeMemory() {
+    Budget budget = admission.getMemory(MemoryShare.PARSE_TREES);
+    budget.reserve(500 << 10);
+
+    assertThatThrownBy(() -> memory.fetchReserved(100 << 10, () -> 700L << 10, Long::longValue))
+        .isInstanceOf(RejectedException.class);
+
+    memory.releaseResults();
+    assertThat(budget.getUsedAmount()).isEqualTo(500 << 10);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT 1 IN (%s 1)",
