@@ -17,8 +17,11 @@ import java.util.function.Supplier;
  * journal/slow-coordinators.md.
  */
 public final class OwnedQueryLimiter {
-  /** Each running query of a lagging entry can retain one more version of that entry. */
-  static final int MAX_RUNNING_PER_SHAPE = 16;
+  // The limit of a shape follows that of all shapes between these. Each running query of a lagging
+  // entry can retain one more version of it, but a hot shape whose answers wait 50 ms for the
+  // network needs 50 permits for 1,000 queries a second.
+  static final int MIN_SHAPE_LIMIT = 16;
+  static final int MAX_SHAPE_LIMIT = 256;
 
   static final int MAX_LIMIT = 1_024;
   private static final int MAX_SHAPE_COUNT = 10_000;
@@ -57,10 +60,7 @@ public final class OwnedQueryLimiter {
                     () ->
                         new AdmissionQueue(
                             Budget.createWithoutGauges(
-                                "owned_query_shapes",
-                                "concurrency",
-                                MAX_RUNNING_PER_SHAPE,
-                                registry),
+                                "owned_query_shapes", "concurrency", MAX_SHAPE_LIMIT, registry),
                             limits,
                             clock)));
     if (targetDelayNanos > 0) {
@@ -88,7 +88,9 @@ public final class OwnedQueryLimiter {
   }
 
   Permit requestShapePermit(long planShape, String user) {
-    return queuesByShape.getUnchecked(planShape).requestPermit(user, 1);
+    AdmissionQueue shapeQueue = queuesByShape.getUnchecked(planShape);
+    shapeQueue.setLimit(Math.clamp(queue.getBudget().getLimit(), MIN_SHAPE_LIMIT, MAX_SHAPE_LIMIT));
+    return shapeQueue.requestPermit(user, 1);
   }
 
   /**

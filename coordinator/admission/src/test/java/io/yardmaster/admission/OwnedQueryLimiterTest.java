@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.common.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -28,9 +29,22 @@ class OwnedQueryLimiterTest {
   @Test
   void limitsEachShapeByItself() {
     assertThat(countAdmittedQueries(1, /* shapeStep= */ 0))
-        .isEqualTo(OwnedQueryLimiter.MAX_RUNNING_PER_SHAPE);
-    assertThat(runNested(OwnedQueryLimiter.MAX_RUNNING_PER_SHAPE, () -> countAdmittedQueries(2, 0)))
-        .isEqualTo(OwnedQueryLimiter.MAX_RUNNING_PER_SHAPE);
+        .isEqualTo(OwnedQueryLimiter.MAX_SHAPE_LIMIT);
+    assertThat(runNested(OwnedQueryLimiter.MAX_SHAPE_LIMIT, () -> countAdmittedQueries(2, 0)))
+        .isEqualTo(OwnedQueryLimiter.MAX_SHAPE_LIMIT);
+  }
+
+  @Test
+  void lowersTheLimitOfAShapeOnlyWhileTasksWaitForACore() {
+    assertThat(countShapePermits()).isEqualTo(OwnedQueryLimiter.MAX_SHAPE_LIMIT);
+
+    schedulingDelay = Duration.ofMillis(50);
+    clock.advanceTime(Duration.ofMillis(200));
+    assertThat(countShapePermits()).isEqualTo(OwnedQueryLimiter.MIN_SHAPE_LIMIT);
+
+    schedulingDelay = Duration.ofMillis(1);
+    clock.advanceTime(Duration.ofSeconds(3));
+    assertThat(countShapePermits()).isEqualTo(OwnedQueryLimiter.MAX_SHAPE_LIMIT);
   }
 
   @Test
@@ -101,8 +115,21 @@ class OwnedQueryLimiterTest {
 
   private static List<Permit> acquireAllShapePermits(OwnedQueryLimiter source) {
     return Stream.generate(() -> source.requestShapePermit(1, "user"))
-        .limit(OwnedQueryLimiter.MAX_RUNNING_PER_SHAPE)
+        .limit(OwnedQueryLimiter.MAX_SHAPE_LIMIT)
         .toList();
+  }
+
+  private int countShapePermits() {
+    List<Permit> permits = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              while (permits.size() <= OwnedQueryLimiter.MAX_LIMIT) {
+                permits.add(limiter.requestShapePermit(1, "user"));
+              }
+            })
+        .isInstanceOf(RejectedException.class);
+    permits.forEach(Permit::close);
+    return permits.size();
   }
 
   /** Calls {@code action} while {@code queryCount} queries of shape 1 are running. */
