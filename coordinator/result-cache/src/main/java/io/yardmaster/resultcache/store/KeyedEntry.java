@@ -11,13 +11,12 @@ import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.keyed.KeyedInputs;
 import io.yardmaster.resultcache.keyed.KeyedState;
 import io.yardmaster.resultcache.keyed.KeyedView;
+import io.yardmaster.resultcache.store.OuterViews.OuterView;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The outer views of one {@link KeyedView}, and the account that decides whether to build and keep
- * them. Thread-safe.
+ * Builds, advances and drops the states of the {@link OuterViews} of one {@link KeyedView}, as its
+ * account decides. Thread-safe.
  *
  * <p>They share one {@link KeyedStateQueue}, so the plan is evaluated once for each change. A build
  * has a queue of its own until it has served the queries that waited for it.
@@ -43,32 +42,6 @@ final class KeyedEntry {
 
   /** Each is shorter than the last, since it has only the changes that arrived during that. */
   private static final int CATCH_UP_COUNT = 2;
-
-  private static final int MAX_BUILT_VIEW_COUNT = 64;
-  private static final int MAX_KNOWN_VIEW_COUNT = 512;
-
-  /** What the entry knows of one outer view. */
-  private static final class OuterView {
-    final long firstUseNanos;
-    ViewDefinition definition;
-    long lastUseNanos;
-    boolean isRejected;
-
-    /** False for a pane that has only been built in advance. */
-    boolean isQueried;
-
-    /** Has or builds the state. */
-    @Nullable KeyedStateQueue queue;
-
-    /** Builds the state that will replace that of {@link #queue}. No query waits for it. */
-    @Nullable KeyedStateQueue refillQueue;
-
-    OuterView(ViewDefinition definition, long nowNanos) {
-      this.definition = definition;
-      firstUseNanos = nowNanos;
-      lastUseNanos = nowNanos;
-    }
-  }
 
   /** What a query does about the outer views that it needs. */
   sealed interface Access {
@@ -90,7 +63,7 @@ final class KeyedEntry {
   private final AtomicBoolean isCompacting = new AtomicBoolean();
 
   // Guarded by this.
-  private final Map<HashCode, OuterView> outerViews = new LinkedHashMap<>();
+  private final OuterViews outerViews;
 
   /** The first is the one that takes over the views of the others. */
   private final List<KeyedStateQueue> queues = new ArrayList<>();
@@ -106,6 +79,7 @@ final class KeyedEntry {
     this.services = services;
     this.arrangements = arrangements;
     costs = new KeyedCosts(view, services, arrangements);
+    outerViews = new OuterViews(services::getNanoTime);
     memory = services.new RetainedMemory();
     lastUseNanos = services.getNanoTime();
     lastRefillCheckNanos = lastUseNanos;
@@ -143,12 +117,7 @@ final class KeyedEntry {
 
   /** Forgets the state of a view that cannot answer, unless another query already has. */
   synchronized void replaceView(ViewDefinition definition, Set<KeyedStateQueue> readQueues) {
-    OuterView outer = outerViews.get(definition.getFingerprint());
-    if (outer != null && outer.queue != null && readQueues.contains(outer.queue)) {
-      releaseState(outer);
-      outer.definition = definition;
-      outer.queue = outer.refillQueue;
-    }
+    outerViews.replaceView(definition, readQueues);
   }
 
   /** Returns whether the calling query should check the reserve of the views that it has read. */
@@ -170,31 +139,16 @@ final class KeyedEntry {
         || !costs.shouldBuild(/* hasStates= */ true, image)) {
       return Optional.empty();
     }
-    List<OuterView> views = new ArrayList<>();
-    for (ViewDefinition definition : definitions) {
-      OuterView outer = outerViews.get(definition.getFingerprint());
-      if (outer != null && outer.queue != null && !views.contains(outer)) {
-        outer.definition = definition;
-        views.add(outer);
-      }
-    }
+    List<OuterView> views = outerViews.updateDefinitions(definitions);
     return views.isEmpty() ? Optional.empty() : Optional.of(planBuild(views, image));
   }
 
   synchronized boolean hasRejectedView(List<ViewDefinition> definitions) {
-    return definitions.stream()
-        .map(definition -> outerViews.get(definition.getFingerprint()))
-        .anyMatch(outer -> outer != null && outer.isRejected);
+    return outerViews.hasRejectedView(definitions);
   }
 
   synchronized void rejectViews(List<ViewDefinition> definitions) {
-    for (ViewDefinition definition : definitions) {
-      OuterView outer = outerViews.get(definition.getFingerprint());
-      if (outer != null) {
-        releaseState(outer);
-        outer.isRejected = true;
-      }
-    }
+    outerViews.rejectViews(definitions);
   }
 
   /**
@@ -267,7 +221,7 @@ final class KeyedEntry {
     boolean recurs = requestCount++ > 0;
     List<OuterView> needed = new ArrayList<>();
     for (ViewDefinition definition : definitions) {
-      OuterView outer = getOuterView(definition);
+      OuterView outer = outerViews.findOrCreateView(definition);
       recurs &=
           outer.queue != null
               || (outer.isQueried && nowNanos - outer.firstUseNanos >= minAge.toNanos());
@@ -276,7 +230,7 @@ final class KeyedEntry {
       needed.add(outer);
     }
     if (hasRejectedView(definitions)) {
-      needed.forEach(this::releaseState);
+      needed.forEach(OuterView::releaseState);
       return new Access.Skip();
     }
     List<OuterView> missing =
@@ -290,7 +244,7 @@ final class KeyedEntry {
       }
       builds.add(
           planBuild(
-              ImmutableList.copyOf(Iterables.concat(missing, findNextPanes(missing))), image));
+              ImmutableList.copyOf(Iterables.concat(missing, outerViews.findNextPanes(missing))), image));
     }
     Set<KeyedStateQueue> readQueues = new LinkedHashSet<>();
     needed.forEach(outer -> readQueues.add(requireNonNull(outer.queue)));
@@ -300,36 +254,13 @@ final class KeyedEntry {
     return new Access.Read(needed.isEmpty() ? Set.of(queues.getFirst()) : readQueues);
   }
 
-  private synchronized OuterView getOuterView(ViewDefinition definition) {
-    if (outerViews.size() >= MAX_KNOWN_VIEW_COUNT) {
-      outerViews.values().removeIf(outer -> outer.queue == null && !outer.isRejected);
-    }
-    return outerViews.computeIfAbsent(
-        definition.getFingerprint(), _ -> new OuterView(definition, services.getNanoTime()));
-  }
-
   private synchronized boolean canBuild(int viewCount) {
-    long builtCount = outerViews.values().stream().filter(outer -> outer.queue != null).count();
-    return !isClosed && builtCount + viewCount <= MAX_BUILT_VIEW_COUNT;
+    return !isClosed && outerViews.hasCapacity(viewCount);
   }
 
-  private synchronized List<OuterView> findNextPanes(List<OuterView> panes) {
-    return panes.stream()
-        .flatMap(pane -> pane.definition.findNextPane().stream())
-        .map(this::getOuterView)
-        .filter(next -> next.queue == null && !next.isRejected && !panes.contains(next))
-        .toList();
-  }
-
-  /** A pane that is dropped stays known, and so is not built in advance a second time. */
   private synchronized Optional<Runnable> planNextPanes(MetadataImage image) {
-    int knownCount = outerViews.size();
-    List<OuterView> panes =
-        findNextPanes(
-            outerViews.values().stream()
-                .filter(outer -> outer.isQueried && outer.queue != null)
-                .toList());
-    return outerViews.size() > knownCount && hasStates() && canBuild(panes.size())
+    List<OuterView> panes = outerViews.findPanesToPrefetch();
+    return !panes.isEmpty() && hasStates() && canBuild(panes.size())
         ? Optional.of(planBuild(panes, image))
         : Optional.empty();
   }
@@ -350,13 +281,7 @@ final class KeyedEntry {
     }
     KeyedStateQueue queue = new KeyedStateQueue(services, costs.account, this::handleStateChange);
     queues.add(queue);
-    for (OuterView outer : views) {
-      if (outer.queue == null) {
-        outer.queue = queue;
-      } else {
-        outer.refillQueue = queue;
-      }
-    }
+    views.forEach(outer -> outer.assignQueue(queue));
     List<ViewDefinition> definitions = views.stream().map(outer -> outer.definition).toList();
     KeyedBuild build = new KeyedBuild(view, definitions, services, arrangements);
     return () -> {
@@ -403,22 +328,14 @@ final class KeyedEntry {
   }
 
   private synchronized boolean isInQueue(HashCode fingerprint, KeyedStateQueue queue) {
-    OuterView outer = outerViews.get(fingerprint);
-    return outer != null
-        && outer.queue != null
-        && (queue.equals(outer.queue) || queue.equals(outer.refillQueue));
+    return outerViews.isInQueue(fingerprint, queue);
   }
 
   private synchronized void removeQueue(
       KeyedStateQueue queue, @Nullable KeyedStateQueue successor) {
     if (successor == null || queues.contains(successor)) {
       queues.remove(queue);
-      outerViews.values().stream()
-          .filter(outer -> queue.equals(outer.queue))
-          .forEach(outer -> outer.queue = successor);
-      outerViews.values().stream()
-          .filter(outer -> queue.equals(outer.refillQueue))
-          .forEach(outer -> outer.refillQueue = null);
+      outerViews.replaceQueue(queue, successor);
     }
     if (queues.isEmpty()) {
       dropStates();
@@ -440,23 +357,10 @@ final class KeyedEntry {
     }
   }
 
-  private synchronized void releaseState(OuterView outer) {
-    KeyedStateQueue queue = outer.queue;
-    outer.queue = null;
-    if (queue != null) {
-      queue.updateOuterStates(states -> states.remove(outer.definition.getFingerprint()));
-    }
-  }
-
   /** Also forgets the idle outer views. A rejection lasts for as long as queries meet it. */
   private synchronized boolean isIdle() {
     long minUseNanos = services.getNanoTime() - MAX_IDLE_TIME.toNanos();
-    for (OuterView outer : List.copyOf(outerViews.values())) {
-      if (outer.lastUseNanos - minUseNanos < 0) {
-        releaseState(outer);
-        outerViews.remove(outer.definition.getFingerprint());
-      }
-    }
+    outerViews.removeIdleViews(minUseNanos);
     return lastUseNanos - minUseNanos < 0;
   }
 
@@ -488,10 +392,7 @@ final class KeyedEntry {
   private synchronized void dropStates() {
     costs.account.settleStates();
     queues.clear();
-    for (OuterView outer : outerViews.values()) {
-      outer.queue = null;
-      outer.refillQueue = null;
-    }
+    outerViews.clearQueues();
     subscriptions.forEach(DeltaSource.Subscription::close);
     subscriptions.clear();
     memory.release();
