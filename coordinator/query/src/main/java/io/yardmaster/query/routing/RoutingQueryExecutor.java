@@ -2,7 +2,6 @@ package io.yardmaster.query.routing;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.graph.Traverser;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.SchedulingDelayMeter;
 import io.yardmaster.cluster.ClusterContext;
@@ -15,14 +14,9 @@ import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
-import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanShape;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the queries that the result cache can maintain over a large table to the two coordinators
@@ -42,12 +36,9 @@ public final class RoutingQueryExecutor implements QueryExecutor {
   /** Tables grow, so a shape is analyzed again after this time. */
   private static final Duration DECISION_LIFETIME = Duration.ofSeconds(10);
 
-  /** A larger plan costs more to send than its entries save. */
-  private static final long MAX_EXPRESSION_NODE_COUNT = 5_000;
-
   private final DistributedQueryExecutor localExecutor;
   private final RoutingServices services;
-  private final int minRowCount;
+  private final WorkKeySelector keySelector;
   private final Cache<Long, Route> routesByShape =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
 
@@ -58,7 +49,7 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       DistributedQueryExecutor localExecutor) {
     this.localExecutor = localExecutor;
     services = new RoutingServices(cluster, admission, delayMeter, localExecutor);
-    minRowCount = cluster.settings().get(MIN_ROW_COUNT);
+    keySelector = new WorkKeySelector(localExecutor, cluster.settings().get(MIN_ROW_COUNT));
   }
 
   @Override
@@ -77,7 +68,7 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       Route route = routesByShape.get(shape, _ -> new Route());
       long nowNanos = services.admission.getClock().nanoTime();
       if (route.isExpired(nowNanos)) {
-        route.setKey(findKey(plan, image, shape), nowNanos + DECISION_LIFETIME.toNanos());
+        route.setKey(keySelector.findKey(plan, image, shape), nowNanos + DECISION_LIFETIME.toNanos());
       }
       WorkKey key = route.getKey();
       if (key != null) {
@@ -94,36 +85,5 @@ public final class RoutingQueryExecutor implements QueryExecutor {
   @Override
   public List<String> explain(LogicalPlan plan, MetadataImage image) {
     return localExecutor.explain(plan, image);
-  }
-
-  /** Returns the key of the plan's largest table, unless the plan should run where it arrives. */
-  private @Nullable WorkKey findKey(LogicalPlan plan, MetadataImage image, long shape) {
-    Map<Long, Long> rowCountsByTableId = new TreeMap<>();
-    for (LogicalPlan node : Traverser.forTree(LogicalPlan::getInputs).depthFirstPreOrder(plan)) {
-      if (node instanceof LogicalPlan.Scan scan) {
-        rowCountsByTableId.computeIfAbsent(scan.tableId(), tableId -> countRows(image, tableId));
-      }
-    }
-    Map.Entry<Long, Long> largest =
-        Collections.max(rowCountsByTableId.entrySet(), Map.Entry.comparingByValue());
-    if (largest.getValue() < minRowCount) {
-      return null;
-    }
-    PlanCost cost = PlanCost.estimate(plan, image.catalog());
-    if (cost.isHeavy() || cost.nodeCount() > MAX_EXPRESSION_NODE_COUNT) {
-      return null;
-    }
-    if (localExecutor.hasKeyedView(plan, image)) {
-      return WorkKey.ofKeyedViews(largest.getKey());
-    }
-    return localExecutor.canMaintainPlan(plan, image, largest.getKey())
-        ? WorkKey.ofQuery(largest.getKey(), shape)
-        : null;
-  }
-
-  private static long countRows(MetadataImage image, long tableId) {
-    return image.catalog().getTable(tableId).partitions().getEntries().stream()
-        .mapToLong(entry -> image.getPartition(entry.id()).rowCount())
-        .sum();
   }
 }
