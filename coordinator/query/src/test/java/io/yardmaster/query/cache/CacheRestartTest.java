@@ -1,6 +1,9 @@
 package io.yardmaster.query.cache;
 
 import static io.yardmaster.query.testing.Plans.compareColumn;
+import static io.yardmaster.query.testing.Plans.createCall;
+import static io.yardmaster.query.testing.Plans.createColumn;
+import static io.yardmaster.query.testing.Plans.createConstant;
 import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
 import static io.yardmaster.query.testing.TestWarehouse.HUB;
@@ -10,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
@@ -74,6 +78,20 @@ class CacheRestartTest {
       assertThat(countRestores("restored")).isPositive();
       fixture.deltas.setMode(FakeDeltaSource.Mode.EXACT);
     }
+  }
+
+  @Test
+  void restoresManyViewsOfOnePlanShapeWithoutAScan() {
+    startExecutor(RELEASE);
+    for (int run = 0; run < 4; run++) {
+      runRemainderPanels();
+    }
+    fixture.advanceClock(SAVE_DURATION);
+
+    startExecutor(RELEASE);
+    runRemainderPanels();
+
+    assertThat(takeScannedTabletCount()).isZero();
   }
 
   @Test
@@ -248,6 +266,17 @@ class CacheRestartTest {
             null,
             100);
     for (LogicalPlan plan : List.of(sumWeights(scanTable(events), HUB), sumWeights(join, HUB))) {
+      assertThat(fixture.runQuery(plan))
+          .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    }
+  }
+
+  /** The divisor is part of each view, and of no plan shape. */
+  private void runRemainderPanels() {
+    for (long divisor = 10; divisor < 15; divisor++) {
+      Expr remainder = createCall("modulo", createColumn(ID), createConstant(divisor));
+      LogicalPlan plan =
+          sumWeights(scanTable(events, createCall("less", remainder, createConstant(5L))), HUB);
       assertThat(fixture.runQuery(plan))
           .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
     }

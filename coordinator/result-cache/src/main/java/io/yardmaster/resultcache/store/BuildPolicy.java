@@ -42,7 +42,7 @@ final class BuildPolicy {
     }
   }
 
-  final SpeculationLimiter speculationLimiter = new SpeculationLimiter();
+  final SpeculationLimiter speculationLimiter;
 
   private final EntryStore store;
   private final EventLoop clock;
@@ -56,7 +56,8 @@ final class BuildPolicy {
           .<TableView, SizeSample>build()
           .asMap();
 
-  BuildPolicy(EntryStore store, EntryServices services) {
+  BuildPolicy(EntryStore store, EntryServices services, SavedStates savedStates) {
+    this.speculationLimiter = new SpeculationLimiter(savedStates);
     this.store = store;
     this.clock = services.clock();
     this.metrics = services.metrics();

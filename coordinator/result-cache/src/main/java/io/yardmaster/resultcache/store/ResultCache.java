@@ -88,9 +88,9 @@ public final class ResultCache {
     store = new EntryStore(services);
     auditor = new MaintenanceAuditor(services.deltas());
     refresher = new EntryRefresher(services.clock());
-    policy = new BuildPolicy(store, services);
     disk = diskContext == null ? null : new DiskCache(environment, diskContext, new UsedStates());
     SavedStates savedStates = new SavedStates(disk, services);
+    policy = new BuildPolicy(store, services, savedStates);
     scheduler =
         new BuildScheduler(
             environment, services, store, policy, new RestoringEntryCopier(savedStates, peers));

@@ -31,13 +31,21 @@ final class SpeculationLimiter {
   private final Cache<Long, List<Build>> unusedBuildsByShape =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
 
+  private final SavedStates savedStates;
+
+  SpeculationLimiter(SavedStates savedStates) {
+    this.savedStates = savedStates;
+  }
+
   /** Records that a query which missed these views has been admitted to scan. */
   void recordScan(long shape, Collection<HashCode> fingerprints) {
     fingerprints.forEach(fingerprint -> scannedViews.put(new ShapeView(shape, fingerprint), true));
   }
 
+  /** An entry on disk has recurred before the restart, and its restore needs no scan. */
   boolean isSpeculative(long shape, CacheEntry entry) {
     return !entry.getStatistics().hasHit()
+        && !savedStates.canRestoreEntry(entry.getKey())
         && scannedViews.getIfPresent(new ShapeView(shape, entry.getKey().fingerprint())) == null;
   }
 
