@@ -68,7 +68,8 @@ public final class RoutingQueryExecutor implements QueryExecutor {
       Route route = routesByShape.get(shape, _ -> new Route());
       long nowNanos = services.admission.getClock().nanoTime();
       if (route.isExpired(nowNanos)) {
-        route.setKey(keySelector.findKey(plan, image, shape), nowNanos + DECISION_LIFETIME.toNanos());
+        route.setKey(
+            keySelector.findKey(plan, image, shape), nowNanos + DECISION_LIFETIME.toNanos());
       }
       WorkKey key = route.getKey();
       if (key != null) {

@@ -16,12 +16,14 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.TestWarehouse;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.view.FilterCost;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -95,6 +97,33 @@ class FilterCostTest {
         .isZero();
   }
 
+  /** The view has a series for each weight, and an answer reads all that the range selects. */
+  @Test
+  void scansForTopRowsOfAWideRangeAndUsesTheSameViewForANarrowOne() {
+    List<Integer> tabletCounts =
+        LongStream.range(10, 14).mapToObj(literal -> runTopRows(WEIGHT, literal)).toList();
+
+    assertThat(tabletCounts.subList(2, 4)).containsOnly(TABLET_COUNT);
+    assertThat(runTopRows(WEIGHT, ROW_COUNT - 1_000)).isZero();
+  }
+
+  @Test
+  void maintainsTopRowsOfAWideRangeWhileItsLiteralStaysTheSame() {
+    for (int run = 0; run < 4; run++) {
+      var _ = runTopRows(WEIGHT, 10);
+    }
+
+    assertThat(runTopRows(WEIGHT, 10)).isZero();
+  }
+
+  @Test
+  void pullsUpARangeOfAColumnWithFewValuesForTopRows() {
+    List<Integer> tabletCounts =
+        LongStream.range(0, 4).mapToObj(literal -> runTopRows(HUB, literal)).toList();
+
+    assertThat(tabletCounts.getLast()).isZero();
+  }
+
   private static Expr testRemainder(int column, long divisor) {
     return createCall(
         "less",
@@ -106,9 +135,21 @@ class FilterCostTest {
     return LongStream.range(10, 14).mapToObj(conjunctsByLiteral).map(this::runPlan).toList();
   }
 
-  /** Checks the answer, and returns the tablets that the query and its builds have scanned. */
   private int runPlan(Expr... conjuncts) {
-    LogicalPlan plan = sumWeights(scanTable(events, conjuncts), DAY);
+    return runPlan(sumWeights(scanTable(events, conjuncts), DAY));
+  }
+
+  private int runTopRows(int filterColumn, long lowerBound) {
+    return runPlan(
+        new LogicalPlan.Sort(
+            scanTable(events, compareColumn(filterColumn, "greater", lowerBound)),
+            List.of(PlanNode.Sort.Key.newBuilder().setColumn(ID).setDescending(true).build()),
+            /* offset= */ 0,
+            OptionalLong.of(5)));
+  }
+
+  /** Checks the answer, and returns the tablets that the query and its builds have scanned. */
+  private int runPlan(LogicalPlan plan) {
     assertThat(fixture.runQuery(plan))
         .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
     fixture.assertNothingLeaked();

@@ -244,7 +244,8 @@ final class KeyedEntry {
       }
       builds.add(
           planBuild(
-              ImmutableList.copyOf(Iterables.concat(missing, outerViews.findNextPanes(missing))), image));
+              ImmutableList.copyOf(Iterables.concat(missing, outerViews.findNextPanes(missing))),
+              image));
     }
     Set<KeyedStateQueue> readQueues = new LinkedHashSet<>();
     needed.forEach(outer -> readQueues.add(requireNonNull(outer.queue)));

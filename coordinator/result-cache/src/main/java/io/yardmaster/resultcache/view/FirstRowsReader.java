@@ -78,6 +78,15 @@ final class FirstRowsReader {
     return truncation;
   }
 
+  /** Returns the {@link FilterCost} of the first prefixes that {@link #selectRows} reads. */
+  long estimateVisitCount(List<ViewState> states, int expectedRowCount) {
+    long visitCount = ViewRead.estimateVisitCount(readers, states);
+    for (ViewRead read : ViewRead.pairStates(readers, states)) {
+      visitCount += read.reader().estimatePrefixRowCount(read.state(), expectedRowCount);
+    }
+    return visitCount;
+  }
+
   /**
    * Applies {@code selection} to ever longer prefixes of the series until it has a result, so the
    * cost does not grow with the reserve. Returns null if it has none for the whole series.

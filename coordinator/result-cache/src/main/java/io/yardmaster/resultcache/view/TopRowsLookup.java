@@ -99,7 +99,7 @@ final class TopRowsLookup implements ViewLookup {
 
   @Override
   public long estimateVisitCount(List<ViewState> states) {
-    return ViewRead.estimateVisitCount(reader.getReaders(), states);
+    return reader.estimateVisitCount(states, limit);
   }
 
   @Override

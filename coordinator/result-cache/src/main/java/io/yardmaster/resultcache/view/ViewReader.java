@@ -195,6 +195,26 @@ final class ViewReader {
     return visitCount;
   }
 
+  /**
+   * Returns about how many rows of {@code state} are among the first {@code depth} of a selected
+   * series, or 0 if the number of literals bounds those series.
+   */
+  long estimatePrefixRowCount(ViewState state, int depth) {
+    if (Iterables.all(conditions, ViewReader::isEquality)) {
+      return 0;
+    }
+    double rowCount = 0;
+    for (SortedRun run : state.getRuns()) {
+      double maxSeriesCount = 1;
+      for (int keyIndex = 0; keyIndex < view.getLeadingKeyCount(); keyIndex++) {
+        maxSeriesCount *= run.getKey(keyIndex).getCardinality();
+      }
+      double prefixShare = Math.min(1, maxSeriesCount * depth / run.getRowCount());
+      rowCount += prefixShare * run.estimateSearchCost(conditions).selectedRowCount();
+    }
+    return (long) rowCount;
+  }
+
   /** Applies the pulled-up conjuncts that {@link #findRanges} does not. */
   Batch filterRows(Batch rows) {
     return residualFilter == null ? rows : residualFilter.filter(rows);
@@ -227,14 +247,18 @@ final class ViewReader {
     for (KeyCondition condition : conditions) {
       if (condition instanceof KeyPredicate predicate && predicate.prefilter() == null) {
         operandKeys.add(condition.keyIndex());
-      } else if (condition instanceof KeyComparison comparison
-          && comparison.kind() == KeyComparison.Kind.EQUAL) {
+      } else if (isEquality(condition)) {
         equalityKeys.add(condition.keyIndex());
       }
     }
     return operandKeys.isEmpty()
         ? null
         : new FilterCost.Keys(List.copyOf(equalityKeys), List.copyOf(operandKeys));
+  }
+
+  private static boolean isEquality(KeyCondition condition) {
+    return condition instanceof KeyComparison comparison
+        && comparison.kind() == KeyComparison.Kind.EQUAL;
   }
 
   /** Maps each of {@code operands}, which are keys, to its column in the view's rows. */
