@@ -21,7 +21,7 @@ Only the last was built.
 | A shared transaction for the entries | Chosen. It needs no new record: replay already accepts entries without rows from a build, refuses them if a segment was purged, and believes a commit's list of maintained indexes. |
 
 It costs a second commit and publish, so a group that starts alone keeps its entries in its own transaction. While four groups that started in the last 62 ms are running, further ones wait for each other.
-A group that looks up keys or is retried never shares. If the shared transaction fails, its groups are retried, without a segment that has lost its majority.
+A group that may look up keys never shares, which includes a [retry on a table with a SUM column](split-retries.md). If the shared transaction fails, its groups are retried, without a segment that has lost its majority.
 
 An earlier idea was to let a later transaction's evidence cover the segment's earlier versions. But with a counter for each tablet it covers only its own buckets, and repair
 assumes that the versions of an unfinished transaction are above the visible ones.

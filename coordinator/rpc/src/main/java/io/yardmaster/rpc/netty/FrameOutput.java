@@ -29,8 +29,10 @@ final class FrameOutput extends OutputStream {
   public void write(byte[] bytes, int offset, int length) {
     for (int position = offset; position < offset + length; ) {
       if (!lastBuffer.isWritable()) {
+        // If this allocation fails, finishFrame still adds lastBuffer only once.
+        ByteBuf nextBuffer = frame.alloc().ioBuffer(MAX_BUFFER_BYTES);
         frame.addComponent(/* increaseWriterIndex= */ true, lastBuffer);
-        lastBuffer = frame.alloc().ioBuffer(MAX_BUFFER_BYTES);
+        lastBuffer = nextBuffer;
       }
       int byteCount = Math.min(offset + length - position, lastBuffer.writableBytes());
       lastBuffer.writeBytes(bytes, position, byteCount);

@@ -146,6 +146,10 @@ public final class Sockets {
     } catch (IOException e) {
       wholeFrame.release();
       throw new UncheckedIOException(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The process outlives the exhaustion of its direct memory.
+      wholeFrame.release();
+      throw e;
     }
   }
 
