@@ -223,7 +223,11 @@ final class ProductionBenchmark implements AutoCloseable {
         options.connectionCount.orElse(
             (int) Math.min(MAX_DEFAULT_CONNECTION_COUNT, CONNECTIONS_PER_QUERY_RATE * totalRate));
     for (QueryStream stream : streams) {
-      int count = (int) (totalCount * stream.queriesPerSecond() / totalRate / options.driverCount);
+      double ownRate =
+          stream.queriesPerSecond()
+              * stream.estimateShare(
+                  histories.keySet(), domains.getClock().toSecond(DriverClock.readNanos()));
+      int count = (int) (totalCount * ownRate / totalRate);
       queries.openConnections(stream.name(), Math.max(MIN_STREAM_CONNECTION_COUNT, count));
     }
   }

@@ -4,8 +4,11 @@ import io.yardmaster.benchmark.production.data.Dataset;
 import io.yardmaster.benchmark.production.query.QueryInstance;
 import io.yardmaster.benchmark.production.query.QueryTemplate;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Queries of one kind, which arrive as a Poisson process and have connections of their own.
@@ -20,9 +23,22 @@ public record QueryStream(
     double queriesPerSecond,
     double queriesPerArrival,
     Generator generator) {
+  private static final int SHARE_SAMPLE_COUNT = 1_000;
+
   /** Draws the queries that arrive in one instant, all on one dataset. */
   public interface Generator {
     List<QueryInstance> drawQueries(int scheduledSecond, RandomGenerator random);
+  }
+
+  /** Returns the share of its arrivals at {@code scheduledSecond} that query {@code datasets}. */
+  public double estimateShare(Set<Dataset> datasets, int scheduledSecond) {
+    RandomGenerator random = new SplittableRandom(0);
+    long count =
+        Stream.generate(() -> generator.drawQueries(scheduledSecond, random).getFirst().dataset())
+            .limit(SHARE_SAMPLE_COUNT)
+            .filter(datasets::contains)
+            .count();
+    return (double) count / SHARE_SAMPLE_COUNT;
   }
 
   /** Returns a stream of single queries, with equal shares of {@code templates}. */
