@@ -217,13 +217,13 @@ final class StatementDispatcher {
         "the length of a definition", context.getText().sql().length(), MAX_DEFINITION_LENGTH);
     switch (statement.getChild(0)) {
       case CatalogStatementContext catalog ->
-          new CatalogStatements(context).executeStatement(catalog);
+          new CatalogStatements(context, parser).executeStatement(catalog);
       case CreateTableStatementContext create ->
-          new CatalogStatements(context).createTable(create, new IndexStatements(context, parser));
+          new CatalogStatements(context, parser).createTable(create, new IndexStatements(context, parser));
       case CreateViewStatementContext create ->
-          new CreateViewStatement(context, queries).createView(create);
+          new CreateViewStatement(context, queries, parser).createView(create);
       case AlterTableStatementContext alter ->
-          new AlterTableStatement(alter, context).applyChanges(parser);
+          new AlterTableStatement(alter, context, parser).applyChanges();
       case AccountStatementContext account ->
           AccountStatements.executeStatement(account, context, credentialCodec);
       case SqlParser.IndexStatementContext index ->

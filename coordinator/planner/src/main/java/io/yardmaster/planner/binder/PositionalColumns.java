@@ -10,11 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a {@code *} that one view matches by position: with a name of a column list, with
- * a column of another operand of a set operation, or with an ordinal. A view stores its text, so
+ * a column of another operand of a set operation, with a value of a row before IN, or with an ordinal. A view stores its text, so
  * DDL can put another column there. CREATE VIEW therefore stores the matched pairs, and a query
  * fails at any other pair.
  */
@@ -71,6 +72,15 @@ final class PositionalColumns {
               : Collections.disjoint(listNames(firstField), listNames(otherField)))) {
         matchNames(listNames(firstField), listNames(otherField), index + 1);
       }
+    }
+  }
+
+  /** IN compares the values of a row with the columns of {@code subquery} in their order. */
+  void matchRowComparison(Relation subquery) {
+    int columnCount = subquery.fields().size();
+    if (isEnabled() && columnCount > 1) {
+      matchColumnList(
+          IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList(), subquery);
     }
   }
 

@@ -86,6 +86,7 @@ final class SubqueryBinder {
     List<Expr> operands = expressions.bindExpressions(getOperands(comparison));
     Relation subquery = bindSubquery(comparison.query());
     subquery.checkFieldCount("The subquery", operands.size());
+    block.getScope().positionalColumns().matchRowComparison(subquery);
     int outerWidth = Algebra.getWidth(block.getNode());
     List<Expr> conjuncts = new ArrayList<>();
     for (Expr value : subquery.getValues()) {

@@ -55,19 +55,23 @@ public final class AlterTableStatement {
   private final StatementContext context;
   private final Table table;
   private final ClauseBatch batch;
+  private final SqlTextParser parser;
+  private final ColumnOrderCheck columnOrder;
 
   /** The table's name after the clauses that have been added to {@link #batch}. */
   private TableName name;
 
-  public AlterTableStatement(AlterTableStatementContext statement, StatementContext context) {
+  public AlterTableStatement(AlterTableStatementContext statement, StatementContext context, SqlTextParser parser) {
     this.statement = statement;
     this.context = context;
     this.name = context.resolveTableName(statement.qualifiedName());
     this.table = context.getTable(Privilege.ALTER_PRIV, name);
     this.batch = new ClauseBatch(context);
+    this.parser = parser;
+    this.columnOrder = new ColumnOrderCheck(context.getImage(), parser);
   }
 
-  public void applyChanges(SqlTextParser parser) {
+  public void applyChanges() {
     if (!statement.tableChange().isEmpty()) {
       statement.tableChange().forEach(this::addChange);
       batch.executeCommands();
@@ -110,10 +114,7 @@ public final class AlterTableStatement {
     TableDefinition definition =
         indexes.updateStoredIndexes(table.definition(), editor.getDefinition());
     Optional<RewriteRequest> rewrite = editor.findRewrite(definition);
-    ColumnOrderCheck.checkAlteration(
-        table,
-        rewrite.map(RewriteRequest::target).orElse(definition),
-        context.getImage().catalog());
+    columnOrder.checkAlteration(table, rewrite.map(RewriteRequest::target).orElse(definition));
     OptionalInt replicationFactor = editor.findPartitionReplicationFactor();
     if (rewrite.isPresent()) {
       checkValid(
@@ -305,6 +306,7 @@ public final class AlterTableStatement {
 
   private void renameTable(String newName) {
     CatalogStatements.checkRenamePrivileges(context, name, name.withTable(newName));
+    columnOrder.checkNameRelease("rename", name);
     addCommand(
         Command.newBuilder()
             .setRenameTable(
@@ -326,7 +328,7 @@ public final class AlterTableStatement {
       context.checkPrivilege(Privilege.DROP_PRIV, name);
     }
     Table replacement = context.getTable(Privilege.ALTER_PRIV, otherName);
-    ColumnOrderCheck.checkSwap(table, replacement, context.getImage().catalog());
+    columnOrder.checkSwap(table, replacement);
     long otherId = replacement.id();
     addCommand(
         Command.newBuilder()

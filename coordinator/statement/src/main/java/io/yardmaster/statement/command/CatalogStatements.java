@@ -11,6 +11,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
+import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CleanLabelContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateDatabaseContext;
@@ -37,9 +38,11 @@ import java.util.List;
 /** Creates, drops and recovers databases and tables, drops views, and releases labels. */
 public final class CatalogStatements {
   private final StatementContext context;
+  private final SqlTextParser parser;
 
-  public CatalogStatements(StatementContext context) {
+  public CatalogStatements(StatementContext context, SqlTextParser parser) {
     this.context = context;
+    this.parser = parser;
   }
 
   public void executeStatement(CatalogStatementContext statement) {
@@ -132,6 +135,7 @@ public final class CatalogStatements {
   private void dropDatabase(DropDatabaseContext statement) {
     String name = TableName.decodeDatabaseName(statement.qualifiedName());
     context.checkPrivilege(Privilege.DROP_PRIV, getScope(name));
+    checkDatabaseRelease("drop", name);
     context.executeCommand(
         Command.newBuilder()
             .setDropDatabase(
@@ -142,10 +146,16 @@ public final class CatalogStatements {
     String name = TableName.decodeDatabaseName(statement.qualifiedName());
     String newName = checkNewDatabaseName(decodeIdentifier(statement.identifier()));
     checkRenamePrivileges(context, getScope(name), getScope(newName));
+    checkDatabaseRelease("rename", name);
     context.executeCommand(
         Command.newBuilder()
             .setRenameDatabase(
                 Command.RenameDatabase.newBuilder().setName(name).setNewName(newName)));
+  }
+
+  private void checkDatabaseRelease(String operation, String name) {
+    var _ = context.getImage().catalog().getDatabase(name);
+    new ColumnOrderCheck(context.getImage(), parser).checkDatabaseRelease(operation, name);
   }
 
   private void dropRelation(DropTableContext statement) {
@@ -158,6 +168,10 @@ public final class CatalogStatements {
       long tableId = context.getTable(Privilege.DROP_PRIV, name).id();
       command.addResolvedTables(name.toResolvedTable(tableId));
       command.getDropTableBuilder().setTableId(tableId).setForce(statement.force != null);
+    }
+    if (statement.view == null
+        || context.getImage().catalog().getDatabase(name.database()).views().containsKey(name.table())) {
+      new ColumnOrderCheck(context.getImage(), parser).checkNameRelease("drop", name);
     }
     context.executeCommand(command);
   }

@@ -11,6 +11,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.CreateViewStatementContext;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.security.Privilege;
@@ -24,7 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** CREATE VIEW and ALTER VIEW. */
-public record CreateViewStatement(StatementContext context, QueryRunner queries) {
+public record CreateViewStatement(StatementContext context, QueryRunner queries, SqlTextParser parser) {
   public void createView(CreateViewStatementContext statement) {
     TableName name = context.resolveTableName(statement.qualifiedName());
     context.checkPrivilege(
@@ -52,6 +53,9 @@ public record CreateViewStatement(StatementContext context, QueryRunner queries)
     VariableHints.checkViewQuery(view.getQueryText());
     // Planned as the user's own query, which checks SELECT_PRIV on its tables.
     checkViewColumns(view, queries.planQuery(context, statement.query()).columns());
+    if (replaces) {
+      new ColumnOrderCheck(context.getImage(), parser).checkRedefinition(name, view);
+    }
 
     Errors.ignoreErrorsIf(
         statement.ifNotExists() != null,
