@@ -155,6 +155,7 @@ It failed in three ways, and was changed for each. A review by a model that had 
 | A switch made a `TRUNCATE` fail. | It repeated the statement. | No retry: [the product is fixed](bugs/truncate-conflict.md). |
 
 The 10 runs after that, of five cases each, all passed on a machine with a load average of about 60.
+An independent tester (a model) read the change and found it at least as strict as the test before either loosening: it removes a retry and an early end, and the tables are still compared after every step.
 
 ## The coverage of the cache's differential test
 

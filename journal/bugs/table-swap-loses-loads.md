@@ -49,10 +49,22 @@ The check also refused catch-up copies that lose nothing. The first idea was to 
 by chunks: the first chunk has no row for a partition, a load adds one in that chunk's range, and the second chunk is the first to write the partition.
 So a counterpart counts by itself only if it was overwritten or truncated after the write, and filled again. An `INSERT` of only the new rows is still refused, since its filter cannot be checked.
 
-- **Remains.** A copy through a file or a client counts from its first load, because no query names its source. A partition that both tables dropped with `FORCE` is refused.
-
 ## A copy that was not yet visible
 
 An independent tester (a model) noticed that `REPLACE PARTITION` refuses a replacement with an invisible commit, and the swap did not. With two of the copy's three nodes paused,
 its commit replied `COMMITTED`, the swap was accepted, and `COUNT(*)` fell from 100,000 to 0 until the nodes resumed. The swap is now refused until the copy is visible,
 unless the replaced table has had no load. `DiscardedLoadTest.refusesSwapUntilCopyIsVisible` failed before the fix.
+
+## Three ways to move the start of a copy
+
+An independent tester (a model) [found these](../table-swap-test.md) on a real cluster. Each unforced swap was accepted and lost an acknowledged row. `table-swap.test` has them.
+
+| Case | Cause | Fix |
+|---|---|---|
+| The copy found rows only in `p1`, a load wrote `p1` and `p2`, and the user copied `p1` again, as the error advised | The copy's start was the earliest of its present partitions, so it moved past the load into `p2`. | A table keeps the sources and the first load of the partitions that it loses, until a `TRUNCATE` or an overwrite of all its rows. |
+| Two copies, with a load between them; the newer one was swapped in, and then the older | Loads from before a table got its name did not count. | A swap passes on the index of the last load under that name. A swap back is exempt. |
+| A copy from a client was overwritten from itself | It had no source to inherit, and the new partitions had a later first load. | A load that reads its own table inherits that table's first load. |
+
+Refusing every copy that is older than the last swap would have needed no new field. It would also have refused a daily rotation through a backup table, which loses nothing.
+
+- **Remains.** A copy through a file or a client counts from its first load, because no query names its source. So does one through a third table from a table that has since been replaced. A partition that both tables dropped with `FORCE` is refused.

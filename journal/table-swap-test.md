@@ -1,0 +1,30 @@
+# An independent test of the table swap, views' positions and `TRUNCATE`
+
+An independent tester (a model) read `TableSwapCheck`, `CopyReplay`, `PositionalColumns` and `ColumnOrderCheck`, and then ran statements with the `mysql` client on one coordinator and three nodes.
+No fault was injected: the checks depend only on the journaled image.
+
+## An unforced swap after a load
+
+| Between the copy and the swap | Result |
+|---|---|
+| Nothing else (the control) | Refused |
+| The only loaded partition of the copy is copied again: by `INSERT OVERWRITE` with its name or `PARTITION (*)`, or after `TRUNCATE` | **Lost a row** of another partition |
+| A newer copy is swapped in first | **Lost a row** |
+| A copy from a client is overwritten from itself | **Lost a row** |
+| The copy is rewritten, dropped and recovered, or has a partition truncated and recovered | Refused |
+| The write is a `DELETE`; the swap is one of several clauses | Refused |
+| The copy found no row: in a transaction, in an overwrite, or because all partitions were pruned | Refused |
+
+The losses were repeated, and [are fixed](bugs/table-swap-loses-loads.md#three-ways-to-move-the-start-of-a-copy).
+
+## Views after `DROP COLUMN a, ADD COLUMN c`
+
+| View | Created at level | Before the [fix](bugs/view-column-order.md) | Now |
+|---|---|---|---|
+| `UNION ALL` of two `*`; `ORDER BY 2`; a column list over an inner view | 3 | **Other columns or rows** | The DDL is refused. |
+| `(id, a, b) IN (SELECT * FROM t)` | 3 | **Counted 0 rows instead of 1** | The DDL is refused. |
+| The same | 4 | **Likewise** | The query fails. |
+
+## `TRUNCATE`
+
+It was only read. It takes the same hold as `TRUNCATE ... FORCE` always did, and waits for one journal entry, not for loads or nodes. Nothing was found.
