@@ -28,3 +28,15 @@ The losses were repeated, and [are fixed](bugs/table-swap-loses-loads.md#three-w
 ## `TRUNCATE`
 
 It was only read. It takes the same hold as `TRUNCATE ... FORCE` always did, and waits for one journal entry, not for loads or nodes. Nothing was found.
+
+## The fixture of level 4
+
+`create-fixture` now creates every kind of level 4 state in two databases, one before the snapshot and one after it. So `StoredFormatTest` reads each kind from a snapshot, from the log and from a manifest.
+It checks them without a master, whose timers and jobs would change the image. A hash of the whole image, as in `ReleasedReplayTest`, was rejected: its failure would not say which state was lost.
+
+| Deliberate change | Tests that failed |
+|---|---|
+| Another field number for `Job.source_offsets` | Those of the snapshot and the log |
+| Other field numbers for `source_indexes` in a commit | That of the log |
+
+The fixture has no node data, so it does not cover the rows in redo logs, commit logs or index segments. Nor has it an open commit of two tables, only a visible one with its label.

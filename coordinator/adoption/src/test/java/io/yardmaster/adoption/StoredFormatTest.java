@@ -35,6 +35,7 @@ import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.Grant;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.SettingOverrides;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.replay.AppliedEntry;
@@ -57,6 +58,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,6 +74,8 @@ class StoredFormatTest {
       Path.of(
           System.getProperty("yardmaster.root"),
           "coordinator/adoption/src/test/resources/stored-formats");
+
+  private static final Path FORMAT_4 = FIXTURES_DIRECTORY.resolve("format-4");
 
   /** A fixture has no node data. */
   private static final StorageClient UNREACHABLE_NODES =
@@ -91,35 +96,13 @@ class StoredFormatTest {
   void restoresSnapshotAndLogTailAndRaisesFeatureLevel(Path fixture, @TempDir Path directory)
       throws Exception {
     extractArchive(fixture.resolve("data.zip"), directory);
-    Settings settings =
-        Settings.DEFAULTS
-            .with(CoordinatorSettings.DATA_DIRECTORY, directory.toString())
-            .with(
-                CoordinatorSettings.RPC_ADDRESS,
-                Files.readString(fixture.resolve("rpc-address")).strip())
-            .with(ConsensusSettings.WATERMARK_DIRECTORY, directory.toString())
-            .with(ConsensusSettings.READ_BARRIER_TIMEOUT, "60s");
+    Settings settings = createSettings(fixture, directory);
     InProcessTransport transport = new InProcessTransport();
 
     try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
       MetadataStateMachine stateMachine = new MetadataStateMachine(store);
-      try (RaftJournal<AppliedEntry> journal =
-              RaftJournal.start(
-                  settings,
-                  stateMachine,
-                  transport,
-                  transport,
-                  new SimpleMeterRegistry(),
-                  Throwable::printStackTrace);
+      try (RaftJournal<AppliedEntry> journal = startJournal(settings, stateMachine, transport);
           ThreadEventLoop loop = new ThreadEventLoop("master")) {
-        // The master would wait a minute for the nodes to confirm the journal.
-        journal.addListener(
-            new LeadershipListener() {
-              @Override
-              public void onLeaderStart(long term) {
-                journal.findPendingConfirmation().ifPresent(PendingConfirmation::confirmJournal);
-              }
-            });
         ClusterContext cluster =
             Master.start(
                 new MasterEnvironment(
@@ -167,13 +150,107 @@ class StoredFormatTest {
       assertFormatFeatures(fixture, image);
       List<ExportedLabel> labels = new ArrayList<>();
       reader.streamLabelBatches().forEach(labels::addAll);
+      long databaseId = image.catalog().getDatabase("freight").id();
       assertThat(labels)
+          .filteredOn(label -> label.getDatabaseId() == databaseId)
           .extracting(ExportedLabel::getLabel, ExportedLabel::getCommitted)
           .containsExactly(
               tuple("snapshot-precommitted", false),
               tuple("snapshot-visible", true),
               tuple("tail-visible", true));
     }
+  }
+
+  /** No master runs, so nothing but the stored entries changes the image. */
+  @Test
+  void replaysEveryKindOfLevelFourState(@TempDir Path directory) throws Exception {
+    extractArchive(FORMAT_4.resolve("data.zip"), directory);
+
+    try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
+      MetadataStateMachine stateMachine = new MetadataStateMachine(store);
+      try (RaftJournal<AppliedEntry> journal =
+          startJournal(
+              createSettings(FORMAT_4, directory), stateMachine, new InProcessTransport())) {
+        Polling.requireWithin(
+            Duration.ofMinutes(2),
+            "the end of the log",
+            () -> journal.awaitReadBarrier().handle((_, failure) -> failure == null).join());
+      }
+
+      MetadataImage image = stateMachine.getImage();
+      for (String database : LevelFourState.DATABASE_NAMES) {
+        new LevelFourState(image, database)
+            .assertJournaled(stateMachine.getTransactionStore(image));
+      }
+      assertSettingOverrides(image);
+    }
+  }
+
+  @Test
+  void readsEveryKindOfLevelFourStateFromSnapshot(@TempDir Path directory) throws Exception {
+    extractArchive(FORMAT_4.resolve("data.zip"), directory);
+
+    try (RocksDbStore store = new RocksDbStore(directory.resolve("history"));
+        Stream<Path> snapshots = Files.list(directory.resolve("journal/snapshots"))) {
+      MetadataStateMachine stateMachine = new MetadataStateMachine(store);
+      stateMachine.loadSnapshot(Iterables.getOnlyElement(snapshots.toList()).resolve("state"));
+
+      MetadataImage image = stateMachine.getImage();
+      new LevelFourState(image, "in_snapshot")
+          .assertJournaled(stateMachine.getTransactionStore(image));
+      assertThat(image.catalog().findDatabase("in_tail")).isEmpty();
+    }
+  }
+
+  @Test
+  void readsEveryKindOfLevelFourStateFromManifest() throws IOException {
+    try (ManifestReader reader = new ManifestReader(FORMAT_4.resolve("manifest.jsonl"))) {
+      MetadataImage image = reader.readImage();
+      List<ExportedLabel> labels = reader.streamLabelBatches().flatMap(List::stream).toList();
+
+      for (String database : LevelFourState.DATABASE_NAMES) {
+        new LevelFourState(image, database).assertExported(labels);
+      }
+      assertSettingOverrides(image);
+    }
+  }
+
+  private static void assertSettingOverrides(MetadataImage image) {
+    SettingOverrides overrides = image.cluster().getSettingOverrides();
+    assertThat(overrides.getSettingsMap()).isEqualTo(Map.of("max_concurrent_moves", "0"));
+    assertThat(overrides.getVariablesMap()).isEqualTo(Map.of("query_timeout", "77"));
+  }
+
+  private static Settings createSettings(Path fixture, Path directory) throws IOException {
+    return Settings.DEFAULTS
+        .with(CoordinatorSettings.DATA_DIRECTORY, directory.toString())
+        .with(
+            CoordinatorSettings.RPC_ADDRESS,
+            Files.readString(fixture.resolve("rpc-address")).strip())
+        .with(ConsensusSettings.WATERMARK_DIRECTORY, directory.toString())
+        .with(ConsensusSettings.READ_BARRIER_TIMEOUT, "60s");
+  }
+
+  private static RaftJournal<AppliedEntry> startJournal(
+      Settings settings, MetadataStateMachine stateMachine, InProcessTransport transport)
+      throws IOException {
+    RaftJournal<AppliedEntry> journal =
+        RaftJournal.start(
+            settings,
+            stateMachine,
+            transport,
+            transport,
+            new SimpleMeterRegistry(),
+            Throwable::printStackTrace);
+    // The master would wait a minute for the nodes to confirm the journal.
+    journal.addListener(
+        new LeadershipListener() {
+          @Override
+          public void onLeaderStart(long term) {
+            journal.findPendingConfirmation().ifPresent(PendingConfirmation::confirmJournal);
+          }
+        });
+    return journal;
   }
 
   private static void assertFixtureContents(MetadataImage image) {
@@ -198,22 +275,36 @@ class StoredFormatTest {
     assertThat(image.nodes()).hasSize(3);
     assertThat(image.catalog().getDatabase("freight").views()).containsOnlyKeys("heavy");
     assertThat(image.catalog().recycleBin().values())
+        .filteredOn(object -> findDatabaseId(object, image) == table.databaseId())
         .extracting(RecycledObject::getKind)
         .containsExactly(RecycledObject.Kind.PARTITION, RecycledObject.Kind.TABLE);
     assertThat(requireNonNull(image.accounts().users().get("analyst")).getGrantsList())
         .extracting(Grant::getPrivilege, Grant::getDatabase)
         .containsExactly(tuple("SELECT_PRIV", "freight"));
-    assertThat(image.unfinishedTransactions().values())
-        .extracting(transaction -> transaction.getStatus().getState())
-        .containsExactly(TransactionState.PRECOMMITTED);
+    assertThat(getPrecommit(table, image).getStatus().getState())
+        .isEqualTo(TransactionState.PRECOMMITTED);
+  }
+
+  private static long findDatabaseId(RecycledObject object, MetadataImage image) {
+    long tableId =
+        object.getKind() == RecycledObject.Kind.TABLE
+            ? object.getId()
+            : image.getPartition(object.getId()).tableId();
+    return requireNonNull(image.catalog().tables().get(tableId)).databaseId();
+  }
+
+  private static UnfinishedTransaction getPrecommit(Table table, MetadataImage image) {
+    return Iterables.getOnlyElement(
+        Iterables.filter(
+            image.unfinishedTransactions().values(),
+            transaction -> transaction.getStatus().getDatabaseId() == table.databaseId()));
   }
 
   /** Format version 2 added tablet version counters and journaled pre-commits. */
   private static void assertFormatFeatures(Path fixture, MetadataImage image) {
     Table table = image.catalog().getTable("freight", "scans");
     Partition partition = image.getPartition(table.getPartition("p2027").id());
-    UnfinishedTransaction precommit =
-        Iterables.getOnlyElement(image.unfinishedTransactions().values());
+    UnfinishedTransaction precommit = getPrecommit(table, image);
     if (fixture.endsWith("0.1.0")) {
       assertThat(partition.hasTabletCounters()).isFalse();
       assertThat(precommit.getRows()).isEmpty();

@@ -30,7 +30,8 @@ public final class PositionalStars {
    * {@code *} by position. {@code hasColumnList} says whether the view itself has such a list.
    */
   public static boolean containsAny(SqlTextParser parser, SqlText text, boolean hasColumnList) {
-    return streamDescendants(parser.parse(text, SqlParser::standaloneQuery), AllColumnsContext.class)
+    return streamDescendants(
+            parser.parse(text, SqlParser::standaloneQuery), AllColumnsContext.class)
         .anyMatch(star -> isPositional(star, hasColumnList));
   }
 

@@ -219,7 +219,8 @@ final class StatementDispatcher {
       case CatalogStatementContext catalog ->
           new CatalogStatements(context, parser).executeStatement(catalog);
       case CreateTableStatementContext create ->
-          new CatalogStatements(context, parser).createTable(create, new IndexStatements(context, parser));
+          new CatalogStatements(context, parser)
+              .createTable(create, new IndexStatements(context, parser));
       case CreateViewStatementContext create ->
           new CreateViewStatement(context, queries, parser).createView(create);
       case AlterTableStatementContext alter ->

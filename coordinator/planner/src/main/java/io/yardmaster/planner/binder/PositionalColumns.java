@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a {@code *} that one view matches by position: with a name of a column list, with
- * a column of another operand of a set operation, with a value of a row before IN, or with an ordinal. A view stores its text, so
- * DDL can put another column there. CREATE VIEW therefore stores the matched pairs, and a query
- * fails at any other pair.
+ * a column of another operand of a set operation, with a value of a row before IN, or with an
+ * ordinal. A view stores its text, so DDL can put another column there. CREATE VIEW therefore
+ * stores the matched pairs, and a query fails at any other pair.
  */
 final class PositionalColumns {
   /** For a query that is no view, and for a view without stored pairs. */

@@ -61,7 +61,8 @@ public final class AlterTableStatement {
   /** The table's name after the clauses that have been added to {@link #batch}. */
   private TableName name;
 
-  public AlterTableStatement(AlterTableStatementContext statement, StatementContext context, SqlTextParser parser) {
+  public AlterTableStatement(
+      AlterTableStatementContext statement, StatementContext context, SqlTextParser parser) {
     this.statement = statement;
     this.context = context;
     this.name = context.resolveTableName(statement.qualifiedName());

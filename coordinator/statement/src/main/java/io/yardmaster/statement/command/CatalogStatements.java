@@ -170,7 +170,12 @@ public final class CatalogStatements {
       command.getDropTableBuilder().setTableId(tableId).setForce(statement.force != null);
     }
     if (statement.view == null
-        || context.getImage().catalog().getDatabase(name.database()).views().containsKey(name.table())) {
+        || context
+            .getImage()
+            .catalog()
+            .getDatabase(name.database())
+            .views()
+            .containsKey(name.table())) {
       new ColumnOrderCheck(context.getImage(), parser).checkNameRelease("drop", name);
     }
     context.executeCommand(command);

@@ -107,7 +107,9 @@ record ColumnOrderCheck(MetadataImage image, SqlTextParser parser) {
       checkUncheckedViews(
           "%s database '%s'".formatted(operation, database),
           database,
-          listStarViews().stream().filter(view -> !view.name().database().equals(database)).toList(),
+          listStarViews().stream()
+              .filter(view -> !view.name().database().equals(database))
+              .toList(),
           view -> view.mayReadDatabase(database));
     }
   }

@@ -25,7 +25,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** CREATE VIEW and ALTER VIEW. */
-public record CreateViewStatement(StatementContext context, QueryRunner queries, SqlTextParser parser) {
+public record CreateViewStatement(
+    StatementContext context, QueryRunner queries, SqlTextParser parser) {
   public void createView(CreateViewStatementContext statement) {
     TableName name = context.resolveTableName(statement.qualifiedName());
     context.checkPrivilege(
