@@ -5,7 +5,7 @@ Usage: combined.py [recovery]
 The production benchmark runs beside them with its own checker, and its tables get the DDL too.
 With `recovery` it does not; instead all journals are lost at the end, and restored from a backup.
 
-COMBINED_SECONDS  the duration of the faults (240)
+COMBINED_SECONDS  the least duration of the faults (240)
 COMBINED_SCALE    the benchmark's scale (0.1)
 COMBINED_FAULTS   comma-separated faults instead of FAULTS and MAINTENANCE; empty for none
 """
@@ -43,6 +43,19 @@ FAULTS = (
     "wipe master,replace node"
 )
 MAINTENANCE = ["restart drained", "move node", "restart drained", "exchange nodes"]
+REQUIRED_EVENTS = [
+    *(f"{size} commit" for size in ("journaled", "logged", "staged")),
+    *(f"{DATABASE}: {kind}" for kind in ("index", "widening", "replica count", "swap")),
+    *(f"{DATABASE}: finished {kind} rewrite" for kind in ("bucket", "layout")),
+    *(f"plan: {text}" for text in ("source=maintained", "Routed", "IndexSeek")),
+    *("large load", "transaction COMMIT", "update", "Kafka record", "export", "truncation"),
+    *([] if "COMBINED_FAULTS" in os.environ else ["safe stop", "fault: move node"]),
+    *("ADMIN SET", "plan without the cache"),
+    *(f"rows of {table}" for table in listings.ACTIVITY_TABLES + ["backend_latency"]),
+    "process list of several coordinators",
+]
+# The faults continue for up to this long while one of REQUIRED_EVENTS is missing.
+MAX_EXTRA_SECONDS = 180
 REPORT_FILE = cluster.WORK_DIRECTORY / "production.json"
 MANIFEST_FILE = cluster.WORK_DIRECTORY / "backup.jsonl"
 ddl_stop, ddl_threads = threading.Event(), []
@@ -159,7 +172,8 @@ def inject_faults():
     deadline = time.monotonic() + SECONDS
     for fault in itertools.cycle(list_faults()):
         time.sleep(random.uniform(1, 5))
-        if time.monotonic() > deadline:
+        extra_seconds = 0 if all(map(events.get, REQUIRED_EVENTS)) else MAX_EXTRA_SECONDS
+        if time.monotonic() > deadline + extra_seconds:
             break
         record_event(fault=fault)
         if fault == "kill zone":
@@ -212,6 +226,9 @@ def check_recovery():
     map_concurrently(change_table, TABLES)
     remaining.append(precommit_write("staged"))
     committed.append(precommit_write("staged"))
+    run_sql(f"ALTER SYSTEM DRAIN BACKEND {cluster.format_addresses(NODES[:1])}")
+    run_sql("ADMIN SET FRONTEND CONFIG ('max_concurrent_moves' = '5')")
+    run_sql("SET GLOBAL query_timeout = 777")
     cluster.run_command("export", "--output", MANIFEST_FILE)
     time.sleep(2)
     for sender, write, label in committed:
@@ -221,6 +238,11 @@ def check_recovery():
     # The nodes can still hold what the DDL has dropped or replaced.
     cluster.recover_journal(MANIFEST_FILE, "--accept", "UNKNOWN_PARTITION")
     cluster.wait_for_coordinators()
+    drained = list(maintenance.list_backends("Drained = 'true'"))
+    check_equal("recovered drain", drained, [cluster.get_address(NODES[0])])
+    rows = run_sql("SHOW FRONTEND CONFIG WHERE Source = 'ADMIN SET'")
+    check_equal("recovered settings", [row[:2] for row in rows], [("max_concurrent_moves", "5")])
+    check_equal("recovered variable", run_sql("SELECT @@global.query_timeout"), [(777,)])
     clients.check_last_steps()
     # The nodes may no longer show the outcome of the staged one.
     for _, _, label in committed[:-1]:
@@ -277,14 +299,5 @@ try:
 finally:
     if benchmark:
         benchmark.kill()
-check_events(
-    *(f"{size} commit" for size in ("journaled", "logged", "staged")),
-    *(f"{DATABASE}: {kind}" for kind in ("index", "widening", "replica count", "swap")),
-    *(f"{DATABASE}: finished {kind} rewrite" for kind in ("bucket", "layout")),
-    *(f"plan: {text}" for text in ("source=maintained", "Routed", "IndexSeek")),
-    *("large load", "transaction COMMIT", "update", "Kafka record", "export", "truncation"),
-    *("safe stop", "fault: move node", "ADMIN SET", "plan without the cache"),
-    *(f"rows of {table}" for table in listings.ACTIVITY_TABLES + ["backend_latency"]),
-    "process list of several coordinators",
-)
+check_events(*REQUIRED_EVENTS)
 exit_with_counts()

@@ -64,7 +64,8 @@ def check_listings():
             cursor = connection.cursor(pymysql.cursors.DictCursor)
             cursor.execute(PANELS[VISIBLE_TABLE])
             check_processes(cursor, user)
-            for table in ACTIVITY_TABLES + NODE_TABLES:
+            # USER is denied a table of the nodes, which ends this round.
+            for table in [*ACTIVITY_TABLES, random.choice(NODE_TABLES)]:
                 check_table(cursor, user, table)
     except (pymysql.MySQLError, OSError) as error:
         count_error("listing", error)

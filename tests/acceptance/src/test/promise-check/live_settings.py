@@ -1,6 +1,6 @@
 """ADMIN SET and SET GLOBAL. Every coordinator must show a value once it is acknowledged."""
 
-import collections
+import math
 import random
 import time
 
@@ -8,7 +8,7 @@ import pymysql
 
 from assertions import check_equal
 from client import COORDINATORS, run_sql
-from faults import run_until_applied
+from cluster import wait_until
 from schema_changes import try_statement
 from step_clients import count_error, events
 from step_model import PANELS
@@ -23,8 +23,13 @@ SETTINGS = {
     "query_large_concurrency": ["6", "3", "12"],
     "query_hedging_enabled": ["true", "false"],
 }
-# A statement with an unknown outcome can take effect after later ones.
-unacknowledged_values = collections.defaultdict(set)
+# A statement with an unknown outcome can take effect after later ones, until its fault has ended.
+MAX_DELAY_SECONDS = 45
+failure_times = {}
+
+
+def may_apply_late(name, value):
+    return time.monotonic() < failure_times.get((name, value), -math.inf) + MAX_DELAY_SECONDS
 
 
 def read_everywhere(text):
@@ -39,13 +44,15 @@ def read_everywhere(text):
 
 
 def change_value(kind, statement, name, value, listing, column_index):
+    """Returns whether `statement` was acknowledged."""
     if not try_statement(kind, statement):
-        unacknowledged_values[name].add(value)
-        return
+        failure_times[name, value] = time.monotonic()
+        return False
     for rows in read_everywhere(listing):
         actual = str(rows[0][column_index])
-        if actual not in unacknowledged_values[name]:
+        if not may_apply_late(name, actual):
             check_equal(f"{listing} after {statement}", actual, value)
+    return True
 
 
 def change_setting():
@@ -59,11 +66,14 @@ def change_setting():
 
 def disable_cache_briefly():
     name = "enable_result_cache"
-    change_value("SET GLOBAL", f"SET GLOBAL {name} = false", name, "0", f"SELECT @@{name}", 0)
-    if not unacknowledged_values[name]:
+    is_acknowledged = change_value(
+        "SET GLOBAL", f"SET GLOBAL {name} = false", name, "0", f"SELECT @@{name}", 0
+    )
+    if is_acknowledged and not may_apply_late(name, "1"):
         for plan in read_everywhere(f"EXPLAIN ANALYZE {PANELS['shipments']}"):
-            check_equal(f"use of the disabled cache: {plan}", "source=" in str(plan), False)
+            is_maintained = "source=maintained" in str(plan)
+            check_equal(f"use of the disabled cache: {plan}", is_maintained, False)
             events["plan without the cache"] += 1
     time.sleep(1)
-    change_value("SET GLOBAL", f"UNSET GLOBAL VARIABLE {name}", name, "1", f"SELECT @@{name}", 0)
-    run_until_applied(f"UNSET GLOBAL VARIABLE {name}")
+    reset = f"UNSET GLOBAL VARIABLE {name}"
+    wait_until(lambda: change_value("SET GLOBAL", reset, name, "1", f"SELECT @@{name}", 0), reset)

@@ -1,5 +1,6 @@
 """DDL and jobs that change no answer, repeated on a table while it is loaded and queried."""
 
+import contextlib
 import itertools
 import random
 import threading
@@ -17,11 +18,21 @@ SWAP_TIMEOUT = 25
 swap_lock = threading.Lock()
 
 
+def connect_to_any():
+    """Skips the coordinators that are down, so that a fault does not use up the statements."""
+    indexes = COORDINATORS.copy()
+    random.shuffle(indexes)
+    for index in indexes[1:]:
+        with contextlib.suppress(pymysql.MySQLError, OSError):
+            return connect(index)
+    return connect(indexes[0])
+
+
 def try_statement(kind, text, setting=None):
     """Any statement can be refused or have an unknown outcome during a fault."""
     start_time = time.time()
     try:
-        with connect(random.choice(COORDINATORS)) as connection, connection.cursor() as cursor:
+        with connect_to_any() as connection, connection.cursor() as cursor:
             for statement in filter(None, [setting, text]):
                 cursor.execute(statement)
         record_event(start_time=start_time, statement=text)
