@@ -11,6 +11,7 @@ import time
 import yaml
 
 import cluster
+import routine_loads
 import traffic
 from assertions import (
     check_equal,
@@ -42,6 +43,8 @@ ALERT_RULES = (CHECKOUT / "distribution/src/conf/alerts.yml").read_text()
 THRESHOLDS = {"> 500": "> 150", "< 5 * 2^30": "< 2^60"}
 # These also depend on the machine's speed or on the moved threshold.
 UNCONTROLLED_ALERTS = {"LoadsSlow", "QueriesSlow", "JournalDiskLow"}
+# These have a series only for each job, slow node or table of metrics_tables.
+OPTIONAL_METRICS = ("yardmaster_routine_load_", "yardmaster_slow_node_", "yardmaster_table_")
 NODE_QUOTA = "1GiB"
 fired_alerts = set()
 
@@ -129,7 +132,7 @@ def check_endpoints():
             {
                 name
                 for name in re.findall(r"\b(?:yardmaster|disk)_\w+", ALERT_RULES)
-                if not re.search(rf"\n{name}\b", page)
+                if not re.search(rf"\n{name}\b", page) and not name.startswith(OPTIONAL_METRICS)
             },
             set(),
         )
@@ -150,7 +153,8 @@ def check_endpoints():
     check_equal("names in /metrics", re.findall("traffic|parcels|observer_user", metrics), [])
     guides = "".join(file.read_text() for file in CHECKOUT.glob("docs/*.md"))
     for name in set(re.findall(r"`((?:yardmaster|jvm)_\w+)", guides)):
-        check_equal(f"{name} is exported", f"\n{name}" in metrics, True)
+        if not name.startswith(OPTIONAL_METRICS):
+            check_equal(f"{name} is exported", f"\n{name}" in metrics, True)
     check_equal("metrics without a description", re.findall(r"# HELP (\w+) *\n", metrics), [])
     for headers in {}, format_credentials("observer_user"):
         check_equal(
@@ -177,6 +181,47 @@ def check_slow_requests():
     threading.Timer(1.8, cluster.signal_members, (NODES[:3], signal.SIGCONT)).start()
     map_concurrently(lambda k: run_sql(f"SELECT k + {k} FROM traffic.numbers"), range(15))
     check_firing("QueriesSlow")
+
+
+def check_slow_node():
+    """The node runs for a fifth of the time."""
+    stop = threading.Event()
+
+    def throttle_node():
+        while not stop.wait(0.1):
+            cluster.signal_members(NODES[:1], signal.SIGSTOP)
+            time.sleep(0.4)
+            cluster.signal_members(NODES[:1], signal.SIGCONT)
+
+    thread = threading.Thread(target=throttle_node)
+    thread.start()
+    try:
+        check_firing("NodeSlow", timeout=60)
+        for index in COORDINATORS:
+            rows = run_sql(
+                "SELECT address FROM information_schema.slow_backends WHERE state = 'SLOW'", index
+            )
+            check_equal("slow nodes", set(rows), {(cluster.get_address(NODES[0]),)})
+    finally:
+        stop.set()
+        thread.join()
+
+
+def check_routine_load():
+    routine_loads.start_broker()
+    routine_loads.create_topics(["scans"])
+    run_sql("CREATE DATABASE feeds")
+    run_sql("CREATE TABLE feeds.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1")
+    run_sql("INSERT INTO feeds.scans VALUES (1), (2)", 0)
+    prefix = 'yardmaster_table_loaded_rows_total{database="feeds",table="scans"'
+    check_within(f"{prefix} is 2", lambda: fetch_metric(VOTERS[0], prefix) == 2, 20)
+    run_sql(
+        "CREATE ROUTINE LOAD feeds.feed ON scans FROM KAFKA"
+        f" ('kafka_broker_list' = '{routine_loads.BROKER_ADDRESS}', 'kafka_topic' = 'scans')"
+    )
+    cluster.kill_members(["broker"])
+    check_firing("RoutineLoadBehind", timeout=90)
+    run_sql("STOP ROUTINE LOAD FOR feeds.feed")
 
 
 def check_rowsets():
@@ -269,6 +314,7 @@ cluster.create_cluster(
     load_publish_timeout="3s",
     max_journaled_load_bytes=0,  # Two alerts are triggered with staged pre-commits.
     max_logged_load_bytes=0,
+    metrics_tables="feeds.*",
 )
 cluster.start_cluster()
 alert_names = start_prometheus()
@@ -279,6 +325,8 @@ clients.wait_for_progress()
 run_checks(
     check_endpoints,
     check_no_alerts,
+    check_slow_node,
+    check_routine_load,
     check_slow_requests,
     check_rowsets,
     check_unknown_replica,

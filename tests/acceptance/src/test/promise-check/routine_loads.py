@@ -12,6 +12,7 @@ from step_clients import events, format_rows, writable_tables
 from step_model import COLUMNS, DATABASE, TABLES
 
 BROKER_ADDRESS, CONTROLLER_ADDRESS = (f"127.0.0.1:{BASE_PORT + offset}" for offset in (80, 81))
+CLIENT_SETTINGS = {"bootstrap.servers": BROKER_ADDRESS, "log_level": 0}
 PARTITION_COUNT = 2
 
 
@@ -41,14 +42,17 @@ def start_broker():
     cluster.start_process("broker", [*java, "kafka.Kafka", config_file], environment)
 
 
-def start_jobs(clients):
-    """Each Kafka partition has one sender, and each record is one of its steps."""
-    settings = {"bootstrap.servers": BROKER_ADDRESS, "log_level": 0}
-    admin = AdminClient(settings)
-    topics = [NewTopic(table, PARTITION_COUNT, 1) for table in TABLES]
+def create_topics(names):
+    admin = AdminClient(CLIENT_SETTINGS)
+    topics = [NewTopic(name, PARTITION_COUNT, 1) for name in names]
     for future in admin.create_topics(topics, operation_timeout=30).values():
         future.result()
-    producer = Producer(settings | {"enable.idempotence": True})
+
+
+def start_jobs(clients):
+    """Each Kafka partition has one sender, and each record is one of its steps."""
+    create_topics(TABLES)
+    producer = Producer(CLIENT_SETTINGS | {"enable.idempotence": True})
 
     def produce_record(sender, table, partition):
         if table not in writable_tables:
