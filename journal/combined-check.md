@@ -21,10 +21,15 @@ It takes linear time, which a search over concurrent loads does not. The price i
 | Routine Load | A job for each table, from a real broker, with deletions, `PAUSE` and `RESUME` |
 | SQL | `BEGIN` to `COMMIT` or `ROLLBACK` over two or three tables, with racing attempts; `UPDATE`; `DELETE`; `INSERT OVERWRITE` of a table with itself |
 | DDL | Indexes, widenings, added and dropped columns, 3 to 5 replicas, rewrites of buckets, types and the sort key, their `CANCEL`, and exports |
+| Replacement | `TRUNCATE` of a partition that one sender owns, as one of its steps; a copy and `REPLACE WITH TABLE`, while the writes that have begun, the jobs and the truncations continue |
 | Queries | Sums, two joins, an anti-join, the latest row, all tables in one statement, and index look-ups; on each coordinator, 4% of the panels uncached |
 | Faults | 15 kinds on three coordinators and six nodes in three zones, among them a lost zone, empty disks and a decommissioning |
+| Maintenance | A drain, sometimes a change of master, `SHOW STOP SAFETY` and a restart of what it calls safe; a node at another port; two nodes that exchange their directories |
+| Settings | `ADMIN SET` and `RESET` of seven settings, with a grace period of 4 s and a recycle bin of 3 s; `SET GLOBAL enable_result_cache` |
+| Listings | The six tables of the diagnosis and `SHOW FULL PROCESSLIST`, as root and as a user of one table |
 
 A run fails if one of the main features never took effect, if no plan showed an owner, a maintained view or an index, or if a coordinator logged an error.
+The faults continue for up to 180 s more while a feature is missing.
 `combined-recovery` keeps pre-commits open across a rewrite and a widening, exports, commits half of them, destroys all journals, and recovers.
 `upgrade` goes from 0.3.0 to this release, back, and forward again, with a master of each release and open pre-commits at each restart. It then raises the level and starts the DDL, transactions and jobs.
 
@@ -40,9 +45,13 @@ A run fails if one of the main features never took effect, if no plan showed an 
 | indexes | An index never changes an answer | Costs |
 | keyed-views, result-cache | An answer equals the model on any coordinator, also after restarts | That entries came from disk; observers; large dimensions outside the benchmark |
 | operations | No wrong answer or lost load when a zone is lost | Placement. With four replicas, a lost zone can stop a tablet's loads, as it must. |
+| operations: maintenance | While nodes that were called safe are down, each table takes a load and a scan, and no client gets an error about a majority. A drain outlasts a change of master and a recovery. A moved node keeps its id, and the replicas end equal. | `POSTPONE REPAIR` only by its effects; running exports; a copy beside its original |
+| operations: live settings | Each coordinator shows an acknowledged value, also in an open session and after a recovery. No plan uses the disabled cache. No value changes an answer. | That each setting has its effect |
+| tables | A swap or a truncation loses no load, returns no removed row and keeps the labels and the jobs | Copies through other tables, catch-up copies, views |
+| diagnosis | A user sees no other table, statement or session; no literal is listed; ids are unique across coordinators | The figures. `monitoring` checks a slow node. |
 | upgrading | Every step but the backup and the cut-over; the way back; a widening is refused at level 3 | Observers, an adopted tier |
 
-Not combined with the rest: `TRUNCATE`, `DROP` and `RECOVER`, renames and swaps.
+Not combined with the rest: `RECOVER`, renames, and `DROP` of a table in use.
 
 ## Runs
 
