@@ -4,8 +4,9 @@ import random
 
 import pymysql
 
-from assertions import check_equal
+from assertions import check_equal, check_match
 from client import COORDINATORS, connect
+from cluster import COORDINATOR_NAMES
 from faults import run_until_applied
 from step_clients import count_error, events
 from step_model import DATABASE, PANELS, record_event
@@ -30,14 +31,18 @@ def fetch_rows(cursor, text):
     return [{name.lower(): value for name, value in row.items()} for row in cursor.fetchall()]
 
 
-def check_processes(cursor, user):
+def check_processes(cursor, user, name):
     own_id = fetch_rows(cursor, "SELECT CONNECTION_ID() AS id")[0]["id"]
     rows = fetch_rows(cursor, "SHOW FULL PROCESSLIST")
     ids = [row["id"] for row in rows]
     check_equal("repeated ids in the process list", len(ids), len(set(ids)))
-    check_equal(f"{own_id=} in the process list", own_id in ids, True)
+    if own_id not in ids:
+        # A coordinator also omits itself if its own reply takes over 2 s.
+        warnings = fetch_rows(cursor, "SHOW WARNINGS")
+        check_match(f"warnings of a process list without {own_id=}", warnings, f"omits.*{name}")
+        events["process list without its own coordinator"] += 1
     if user == USER:
-        check_equal("users in the process list", {row["user"] for row in rows}, {USER})
+        check_equal("other users in the process list", {row["user"] for row in rows} - {USER}, set())
     elif len({row["coordinator"] for row in rows}) > 1:
         events["process list of several coordinators"] += 1
 
@@ -58,12 +63,12 @@ def check_table(cursor, user, table):
 
 
 def check_listings():
-    user = random.choice(list(PASSWORDS))
+    user, index = random.choice(list(PASSWORDS)), random.choice(COORDINATORS)
     try:
-        with connect(random.choice(COORDINATORS), user, PASSWORDS[user]) as connection:
+        with connect(index, user, PASSWORDS[user]) as connection:
             cursor = connection.cursor(pymysql.cursors.DictCursor)
             cursor.execute(PANELS[VISIBLE_TABLE])
-            check_processes(cursor, user)
+            check_processes(cursor, user, COORDINATOR_NAMES[index])
             # USER is denied a table of the nodes, which ends this round.
             for table in [*ACTIVITY_TABLES, random.choice(NODE_TABLES)]:
                 check_table(cursor, user, table)

@@ -43,8 +43,11 @@ ALERT_RULES = (CHECKOUT / "distribution/src/conf/alerts.yml").read_text()
 THRESHOLDS = {"> 500": "> 150", "< 5 * 2^30": "< 2^60"}
 # These also depend on the machine's speed or on the moved threshold.
 UNCONTROLLED_ALERTS = {"LoadsSlow", "QueriesSlow", "JournalDiskLow"}
-# These have a series only for each job, slow node or table of metrics_tables.
-OPTIONAL_METRICS = ("yardmaster_routine_load_", "yardmaster_slow_node_", "yardmaster_table_")
+# These have no series before their first job, slow node, listed table or logged pre-commit.
+OPTIONAL_METRICS = tuple(
+    f"yardmaster_{name}_"
+    for name in ("routine_load", "rewrite", "slow_node", "table", "load_redo_log")
+)
 NODE_QUOTA = "1GiB"
 fired_alerts = set()
 
@@ -212,8 +215,9 @@ def check_routine_load():
     routine_loads.create_topics(["scans"])
     run_sql("CREATE DATABASE feeds")
     run_sql("CREATE TABLE feeds.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1")
-    run_sql("INSERT INTO feeds.scans VALUES (1), (2)", 0)
     prefix = 'yardmaster_table_loaded_rows_total{database="feeds",table="scans"'
+    check_within(f"{prefix} is 0", lambda: fetch_metric(VOTERS[0], prefix) == 0, 20)
+    run_sql("INSERT INTO feeds.scans VALUES (1), (2)", 0)
     check_within(f"{prefix} is 2", lambda: fetch_metric(VOTERS[0], prefix) == 2, 20)
     run_sql(
         "CREATE ROUTINE LOAD feeds.feed ON scans FROM KAFKA"
