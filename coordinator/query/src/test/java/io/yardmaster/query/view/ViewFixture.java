@@ -257,6 +257,8 @@ final class ViewFixture {
       return;
     }
     ViewLookup lookup = listCandidates(input, stage, candidateIndex).getFirst();
+    // Literals decide whether a plan has time cases, on which the partitions of one query agree.
+    recentLookups.removeIf(recent -> !recent.lookup().getClass().equals(lookup.getClass()));
     recentLookups.add(new AnsweredLookup(lookup, findStates(lookup), computeRows(List.of(lookup))));
     List<AnsweredLookup> partitions =
         recentLookups.reversed().subList(0, 1 + (recentLookups.size() - 1) % 3);
