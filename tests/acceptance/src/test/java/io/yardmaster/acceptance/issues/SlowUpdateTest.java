@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class SlowUpdateTest {
   /** It hashes 2 GB in partition old, and hardly anything in partition today. */
-  static final String SLOW_UPDATE =
+  private static final String SLOW_UPDATE =
       "UPDATE scans SET status = status + 1 WHERE md5(repeat('x', cost)) != ''";
 
   static IssueDatabase createScans() {
@@ -24,12 +24,17 @@ class SlowUpdateTest {
         "INSERT INTO scans VALUES (10000, 0, 1)");
   }
 
+  /** Disables the result cache, which would make the third attempt take only milliseconds. */
+  private static List<String> trySlowUpdate(IssueDatabase database) {
+    return database.trySql("SET enable_result_cache = false", SLOW_UPDATE);
+  }
+
   /** Runs {@link #SLOW_UPDATE} beside loads of {@code key}, which its condition does not select. */
   static List<String> updateBesideLoads(IssueDatabase database, int key) {
     try (var _ =
         new RepeatedRequests(
             1, Duration.ofMillis(200), () -> database.sendLoad("scans", key + ",0,\\N"))) {
-      return database.trySql(SLOW_UPDATE);
+      return trySlowUpdate(database);
     }
   }
 
@@ -57,7 +62,7 @@ class SlowUpdateTest {
             () ->
                 database.loadRows(
                     "scans", "%d,100,1".formatted(10_000 + loadCount.incrementAndGet())))) {
-      errors = database.trySql(SLOW_UPDATE);
+      errors = trySlowUpdate(database);
     }
 
     assertThat(database.executeSql("SELECT count(*) FROM scans WHERE status >= 100"))
