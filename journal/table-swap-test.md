@@ -27,12 +27,14 @@ The losses were repeated, and [are fixed](bugs/table-swap-loses-loads.md#three-w
 
 ## `TRUNCATE`
 
-It was only read. It takes the same hold as `TRUNCATE ... FORCE` always did, and waits for one journal entry, not for loads or nodes. Nothing was found.
+It takes the same hold as `TRUNCATE ... FORCE` always did, and waits for one journal entry, not for loads or nodes. On two coordinators, one client truncated a partition for 25 s
+while others inserted into it and a second one, and added and dropped partitions. No `TRUNCATE` failed, and the second partition had exactly the 246 acknowledged rows; 25 inserts failed with an error that named the truncation.
+Then 100 truncations of the whole table beside added and dropped partitions all succeeded.
 
 ## The fixture of level 4
 
 `create-fixture` now creates every kind of level 4 state in two databases, one before the snapshot and one after it. So `StoredFormatTest` reads each kind from a snapshot, from the log and from a manifest.
-It checks them without a master, whose timers and jobs would change the image. A hash of the whole image, as in `ReleasedReplayTest`, was rejected: its failure would not say which state was lost.
+It checks them without a master, whose timers and jobs would change the image. The class also passed with the clock set 1,000 days ahead. A hash of the whole image, as in `ReleasedReplayTest`, was rejected: its failure would not say which state was lost.
 
 | Deliberate change | Tests that failed |
 |---|---|
