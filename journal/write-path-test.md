@@ -1,40 +1,39 @@
-# A test of shared index entries and of the changed write path
+# An independent test of the write path
 
-An independent tester (a model) read the code of [shared index entries](bugs/index-stalls-partitions.md) and of [the cheaper write path](write-cpu.md), and ran real processes on a shared machine.
-It found no loss and no wrong answer, and [one leak](bugs/frame-allocation-leak.md).
+An independent tester (a model) read the code of [large groups](large-groups.md), [load memory](load-memory.md) and the [write window](write-window.md),
+and then ran real processes through HTTP and SQL. The machine was shared, and each row is one run.
 
-## Shared index entries
+## Found
 
-Three coordinators and four nodes had a DUPLICATE, a UNIQUE and an AGGREGATE table, each with eight partitions and two indexes. One sender for each partition sent, in step with the others,
-loads, two-phase loads, partial updates, `INSERT`s and transactions. After each acknowledgment it looked the row up through an index, before a build could hide a missing entry, and compared an empty answer with a scan.
-
-| Beside the loads | Look-ups | Result |
+| Defect | Found by | State |
 |---|---|---|
-| `CREATE`, `BUILD`, `CANCEL BUILD` and `DROP INDEX`; widenings, added columns, and rewrites of the key and the buckets | 4,802 | No missing entry |
-| The same, with `DROP` and `RECOVER` of tables and partitions, in two runs | 6,293 | One false alarm, see below |
-| The statements on indexes, `TRUNCATE`, `DROP PARTITION ... FORCE`, and seven kills and pauses | 3,859 | No missing entry |
-| Seven new segments of one index, and six kills and pauses, on the DUPLICATE table | 1,327 | No missing entry |
-| Instead of the senders, nine routine loads, with `DROP` and `CREATE INDEX`, rewrites and transfers of the master at random | 234 | The index and a scan agreed within each statement. |
-| A recovery, on one coordinator, from a manifest that had an unfinished transaction of entries | All 484 new rows | None was lost or missed, before or after the new build. |
+| [A repeated Kafka load lacked rows, or was given up](bugs/spool-gap.md) | Listing the callers of a listener that had begun to throw | Fixed |
+| [Overloaded nodes wrote groups that then timed out](bugs/group-write-collapse.md) | Starving only the nodes | Fixed |
+| [A partition stays at one visible version for over 5 s](bugs/paused-node-stall.md) | The run with moves below: 8 refusals and 4 `Publish Timeout` in 562 loads | Fixed later |
 
-The simulator's 60 seeds from 3,000,200 had no violation. They ran after [retries had begun to share entries](bugs/split-retries.md), which the earlier seeds preceded.
+## Held
 
-**The false alarm.** One look-up of the first run was empty, and the scan and a second look-up then found the row. The check did not yet allow for a partition that is dropped and recovered between its queries.
-That run's logs were not kept, so this cause is inferred: once the check knew those intervals, two look-ups were empty within them and none outside.
+In the first three runs, 12 senders loaded 20 to 500,000 rows at a time into two DUPLICATE tables and a UNIQUE one, on any of three coordinators. A fifth of the loads
+were two-phase, some stalled, and all repeated their labels. A reader checked that each load was whole, that each acknowledged one was there, and that no UNIQUE row went back.
 
-**By reading.** Shared entries are derived without `WriteSchema.requireCurrent`, so those of a load that a rewrite has overtaken may fail or have the former key's type.
-They name a purged partition, the rows' own transaction is refused, and `TranslatingCommitter` repeats the load after any definite failure.
+| Run | Loads | Result |
+|---|---|---|
+| Nodes and coordinators paused for 1 to 6 s, and coordinators killed | 661 | No violation |
+| Two coordinators of this release and one of e6e3eecb; nodes paused, and a new coordinator killed | 725 | No violation |
+| Decommissioning started and cancelled, while one node after another paused for 2.6 s | 562 | No violation; the stall above |
+| 200 open two-phase loads of 10 KB to 1.8 MB that end together, with the cluster on two cores | 1,000 | All visible |
+| 200 such loads of 10 KB, with the cluster and eight busy loops on one core | 1,600 | All visible |
 
-## The write path
+After each run, the reservations of loads and writes were 0. The last run tried to repeat an earlier one, in which 2 of 1,600 loads became visible
+with "No master answered" at a load average of 200. That is still unexplained; disks were not slowed here.
 
-| Test | Result |
-|---|---|
-| 240 generated loads into 40 tables, on this build and on 205645f4: 30 column types, CSV, quoted CSV and JSON, damaged values and UTF-8, gzip, column mappings, filters, deletions, partial updates and two phases | The replies' statuses, messages and counts, and about 366,000 stored rows, were identical. |
-| 766 loads of up to 4 MB, which were retried under their labels, during five pauses and a kill, with Netty's paranoid leak detection | Each was stored once, with equal replicas. No leak was reported, here or in the runs with three tables above. |
-| In one process, 1,920 peer calls of up to 5 MB with timeouts, cancellations and closed transports, with and without TLS | No wrong reply. The only reported leak was a deliberate one. |
-| The lines that the split of `ColumnMapping` removed and added | They differ only in their owners and accessors. |
+## Not tried
 
-`PeerTransportTest`'s larger client queue is as strict: its assertions are unchanged, and a new case checks the smaller share.
+A node that is killed during a load, DDL other than TRUNCATE, several owners of a table, partial updates
+and sums under faults, and a recovery. The runs had only 13 to 35 overlapping groups each, so the simulator remains their main test.
 
-**Not shown.** The leak appeared only with an allocator that fails on purpose. Real coordinators had no failed allocation with 48 MiB of direct memory, and with 20 MiB they stopped answering with and without the fix.
-No run counted the refused forwards. `MODIFY COLUMN` during a JSON load's shared read barrier was only read.
+## The tests that the authors changed
+
+They are as strict as before for the new behavior. But the shared cluster buffers 6 MiB for a group, so loads in `StreamLoadTest`, `SumRangeTest` and `OpenLoadSchemaChangeTest` no longer
+streamed. They now send `LoadDatabase.STREAMED_ROW_COUNT` rows, and two also keep a size that forms a group. No assertion shows that a load has streamed, except
+`streamedLoadWithAddedColumnFailsRetryably`, which fails if that count becomes too small.
