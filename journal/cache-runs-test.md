@@ -21,6 +21,8 @@ An independent tester (a model) read the changes of [dashboards' CPU time](dashb
 | `RestoredCacheDifferentialTest` with the seed 7411 | 7,560 comparisons, 979 restores |
 | `routedKeyedAnswersEqualScans` with that seed | 3,240 comparisons |
 | `ViewPropertyTest`; `DimensionJoinTest` | 70; 60 new seeds for each shape |
+| An earlier tester's generator of queries and concurrent writes, with a new seed, after both fixes | 100 s on three coordinators, with 200,000 rows in each table |
+| The benchmark's scenario `bi` at a twentieth of the scale, after both fixes | 733 verified answers |
 
 So the third attempt supports the explanation that [the checker's violations for two ranges](query-floods.md#results) came from the edited filter. That benchmark run was not repeated.
 
