@@ -110,4 +110,42 @@ No single phase has the loss, and **nothing was fixed.** There were two suspects
   Loads took 137 / 405 against 114 / 323, which is too noisy to give their share of the 12%. The moves lowered the highest rowset count from 58 to 48, so they are a trade-off, and the threshold was left alone.
   Repeat that pair on an idle machine first.
 
-Not run: the `customer` profile and large data, on which G13 and G16 are defined, runs of 600 s, and higher rates.
+## The release's code
+
+Each table had a fresh VM, and its rows are in the order of the runs. No request failed, and no answer was wrong or undecided.
+
+### Mixed traffic in memory
+
+`benchmark production --scale 1 --warm-up-seconds 40 --seconds 30 --drain-seconds 10`, with `--directory` on a tmpfs, since the disk's 450 MB/s would have decided the result. Both builds made all that was offered visible, with level rowset counts.
+
+| Build | Seed | MB/s offered | Loads | Large loads | Two-phase loads | Panels | Refused attempts | Cores: coordinators, nodes | Host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 901 | 94 | 1,533 / 8,135 | 1,381 / 5,478 | 2,294 / 8,886 | 65 / 10,670 | 45 | 10.6, 16.1 | 5 |
+| 88737c9f | 901 | 94 | 56 / 1,404 | 37 / 665 | 396 / 1,435 | 7 / 86 | 0 | 6.9, 5.4 | 1 |
+| 0.3.0 | 902 | 97 | 647 / 4,645 | 428 / 2,449 | 1,039 / 4,855 | 25 / 4,893 | 0 | 10.2, 12.0 | 1 |
+| 88737c9f | 902 | 97 | 50 / 1,148 | 37 / 568 | 332 / 1,179 | 8 / 132 | 0 | 7.1, 5.7 | 1 |
+| 0.3.0 | 903 | 97 | 753 / 4,713 | 530 / 2,482 | 1,013 / 4,727 | 36 / 5,542 | 0 | 10.6, 13.6 | 1 |
+| 88737c9f | 903 | 97 | 51 / 1,013 | 36 / 530 | 296 / 1,083 | 7 / 77 | 0 | 6.7, 5.7 | 1 |
+
+The median load p99 is a quarter of that of 0.3.0. **G20's panel p99 is met in memory, and its load p99 is missed by a factor of 2 to 2.8.** The peak's 5 s have a p99 of 1,099 to 1,440, and the others 274 to 528.
+The machine was 57 to 59% idle, and the JIT compilers took 2.3 to 2.5 of the coordinators' cores.
+
+### Small loads on 300 nodes
+
+`benchmark --profile customer --loads-per-minute 4000,20000 --warm-up-seconds 42 --seconds 20 --drain-seconds 8`, on disk. Nothing was refused. Where a cell has a semicolon, the second figure is at 20,000 loads a minute.
+
+| Build | Seed | Loads | Panels | Point queries, p99 | Ad hoc, p99 | Coordinators' cores | Write calls for a load | Highest rowset count | Host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 911 | 23.2 / 66; 32 / 138 | 4.9 / 21; 7.5 / 40 | 13; 20 | 28; 38 | 3.3; 5.8 | 9.5; 9.8 | 26; 127, rising | 2 |
+| 76526f7e | 911 | 31.9 / 79; 58 / 228 | 6.7 / 23; 9.9 / 60 | 14; 34 | 43; 71 | 4.8; 7.9 | 11.2; 11.0 | 30; 83, rising | 31 |
+| 0.3.0 | 912 | 24.9 / 62; 34 / 133 | 5.4 / 22; 8.3 / 40 | 14; 24 | 29; 46 | 3.7; 6.1 | 11.4; 9.3 | 21; 134, rising | 12 |
+| 76526f7e | 912 | 30.7 / 103; 44 / 165 | 7.1 / 25; 8.5 / 40 | 20; 29 | 52; 55 | 5.0; 7.7 | 12.8; 10.5 | 32; 108 | 61 |
+| 0.3.0 | 913 | 22.8 / 54; 29 / 118 | 5.0 / 20; 6.9 / 33 | 12; 21 | 25; 45 | 3.2; 5.9 | 11.1; 9.2 | 22; 126, rising | 4 |
+| 76526f7e | 913 | 24.9 / 96; 31 / 127 | 5.8 / 24; 7.1 / 29 | 16; 21 | 42; 37 | 4.5; 7.2 | 13.2; 10.9 | 25; 95 | 2 |
+
+**Small loads have lost more than a tenth, and nothing was fixed.** At 4,000 a minute, the median p50 is 32% higher and the p99 56%, and one run exceeds G13's 100 ms.
+The host took more from the new build in two pairs. In the quiet pair the p50 is 9% higher, as in the [paired runs](small-load-latency.md), but the p99 is 79% higher; it is the 13th slowest load. At 20,000 that pair differs by 6 and 8%.
+
+The host does not explain the counts. In every pair the new build makes 12 to 19% more write calls for 2 to 4% more rowsets, and its coordinators take 1.3 to 2.1 more cores. Moves for heat caused such calls on 9 nodes, so repeat this with `max_concurrent_moves=0` first.
+
+Not run: large data and 600 s, on which G13 is defined, 120,000 loads a minute, and G21's upserts.
