@@ -61,8 +61,8 @@ final class QueryServer {
   private static final Duration UNCOUNTED_COMPUTE_TIME = Duration.ofMillis(2);
 
   /**
-   * Once admitted, it decodes {@code plan}, and reads the newest image with the catalog of {@code
-   * image}.
+   * Once admitted, it decodes {@code plan}, and reads the newest image at which that plan from
+   * {@code image} is valid.
    */
   record OwnedQuery(
       WorkKey key,
@@ -180,20 +180,28 @@ final class QueryServer {
       return limiter.runQuery(
           query.planShape(),
           control,
-          () ->
-              runQuery(
-                  query.key(),
-                  query.plan().get(),
-                  cluster
-                      .metadata()
-                      .findImageWithCatalogOf(query.image().journalIndex())
-                      .orElse(query.image()),
-                  options.withTimeout(control.getRemainingTime()),
-                  control.getQueueTime(),
-                  cancellation));
+          () -> {
+            LogicalPlan plan = query.plan().get();
+            return runQuery(
+                query.key(),
+                plan,
+                selectImage(plan, query.image()),
+                options.withTimeout(control.getRemainingTime()),
+                control.getQueueTime(),
+                cancellation);
+          });
     } catch (YardmasterException e) {
       return new OwnerReply.Failure(e);
     }
+  }
+
+  /** The cache has no states of the versions from before a long wait, so those need a scan. */
+  private MetadataImage selectImage(LogicalPlan plan, MetadataImage planned) {
+    MetadataImage newest = cluster.metadata().getImage();
+    return newest.journalIndex() >= planned.journalIndex()
+            && PlanImages.isValidAt(plan, planned, newest)
+        ? newest
+        : cluster.metadata().findImageWithCatalogOf(planned.journalIndex()).orElse(planned);
   }
 
   private OwnerReply runQuery(
