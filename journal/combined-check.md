@@ -91,3 +91,32 @@ After the other testers' fixes, `combined` and `combined-recovery` each ran once
 
 The scripts that reproduce earlier bugs ran on nearly the same code, and 107 of 115 passed. Three more pass with `max_logged_load_bytes=0`, since their set-up needs a staged pre-commit. Four need a feature level below 3, or release 0.1.0.
 That of a second recovery stops at the risk `UNKNOWN_COLUMN` before it can decide, as it does on release 0.3.0.
+
+## With maintenance, live settings, swaps and listings
+
+Another independent tester (a model) added these, and `TRUNCATE`. The machine was shared, at load averages of 60 to 150. "First" is main at "Record the speed of one stream on a warm coordinator",
+"second" at "Say when a session follows SET GLOBAL", "third" at "Divide the benchmark's connections by each driver's queries", and "fourth" at "Say that a listing can omit its own coordinator".
+
+| Part | Build | Faults | Result |
+|---|---|---|---|
+| `combined-recovery`, 150 s | First | 14 | **Failed** by finding 4, and because the check's new user had no password, which a recovery refuses |
+| `combined`, 170 s | Second | 11 | No violation in 5,955 checks and 19,513 answers of the benchmark. It **failed** because no layout rewrite had finished, and no plan was read without the cache. The faults now continue until they have. |
+| `combined` | Third | 17 | No wrong answer in 6,118, and 26,800 of the benchmark, with 6 swaps, 30 truncations, 11 rewrites, 2 safe stops and 114 changes of settings. It **failed** by finding 5. |
+| `security` | Third | | Passed |
+| `monitoring` | Third | | **Failed** by errors of the check: three metrics have no series before their first use, and it loaded a table before that had its metrics |
+| `statements` | Third | | **Failed**: three lines predated `BUCKETS AUTO`, rewrites and transactions, and now expect what the manual says |
+| `combined-recovery`, `upgrade` | Third | | Void: the disk filled up and the nodes exited. The failed `combined` had kept 22 GB. |
+| `monitoring`, `statements` | Third | | Passed. `monitoring` now also provokes `NodeSlow` and `RoutineLoadBehind`. |
+| `disks` | Fourth | | Passed |
+| `upgrade` | Fourth | 9 restarts, 1 kill | Passed: 16,328 checks, with 42 pre-commits across changes of release |
+| `combined-recovery` | Fourth | 16 | Passed: 15,728 checks, with 9 swaps, 40 truncations, 21 rewrites and 2 safe stops. The drain and the settings were recovered. |
+
+Findings:
+
+3. [A swap accepted a copy that was not yet visible](bugs/table-swap-loses-loads.md#a-copy-that-was-not-yet-visible), so queries lacked all rows until it was. Found by reading, shown on a cluster, and fixed.
+4. Just after an acknowledged `UNSET GLOBAL`, a coordinator still returned the old value, once. A statement takes its variables before its read barrier. The manual now says so, and the check first passes a barrier.
+5. One `SHOW PROCESSLIST` lacked its own session. A coordinator asks itself by RPC, like its peers, and omits a reply that takes over 2 s. That cause is from reading, since the check did not record the warning.
+   It now requires the warning in that case, and the manual says so.
+
+The scripts that reproduce earlier bugs ran on the first build, and 107 of 115 passed. The other eight are the same as above, for the same reasons, and the three with a staged pre-commit passed on the third build with `max_logged_load_bytes=0`.
+A repetition on the third build was stopped when the disk filled up, after 38 had passed and four had not: one needs level 1, and three failed at that time and passed afterwards.
