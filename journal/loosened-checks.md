@@ -163,3 +163,14 @@ An independent tester (a model) read the change and found it at least as strict 
 In one run, 111 of the other samples had no incremental stage, and 212 were scanned without an entry. The first four rounds differed by one sample between runs, so the machine's speed explains little.
 
 The test still requires the same number of such samples, but may run one more round to get them. So the lowest share that passes is 89% of the usual one; it was 87% when the limit was set. The comparison of answers is unchanged.
+
+**Verdict of an independent tester (a model):** as strict for answers, and slightly less strict for coverage. Every comparison, statement and fault remains, the extra round adds comparisons, and as many samples as before must come from advanced entries.
+But the extra round applies to all five cases, so the lowest share that passes falls by one round's part: from 53% to 48% with ten rounds, to 45% with six (routed), and from 30% to 27% and 26% for keyed views.
+A defect that stops entries from advancing still fails the test. One that costs a tenth of the hits no longer does; no answer depends on that. Accepted.
+
+## The tests of slow coordinators
+
+Read by an independent tester (a model). No fault test changed.
+
+| Change | Verdict |
+|---|---|
