@@ -254,6 +254,20 @@ class CacheCostTest {
   }
 
   @Test
+  void awaitsAFirstBuildWhileTheCostOfAScanIsUnknown() {
+    fixture.nodes.setBehaviorOfAll(FakeStorageNodes.Behavior.SLOW);
+    Permit buildPermits = occupyBuildQueue();
+    Duration buildDelay = Duration.ofSeconds(10);
+    fixture.eventLoop.schedule(buildDelay, buildPermits::close);
+    long startNanos = fixture.eventLoop.nanoTime();
+
+    startPanels(2).forEach(fixture::awaitRows);
+
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(buildDelay);
+  }
+
+  @Test
   void keepsAnEntryIfTheQueryThatAdvancesItTimesOut() {
     buildPanel();
     warehouse.loadRandomRows(events, 5, random);

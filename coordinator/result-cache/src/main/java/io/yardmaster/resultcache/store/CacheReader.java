@@ -352,14 +352,15 @@ public final class CacheReader implements AutoCloseable {
   /**
    * Returns a copy of {@code state} that is empty once the entry lags too much and the query may
    * bypass it. The advance continues. The time of a first build is lag only beyond {@link
-   * #MAX_FIRST_BUILD_WAIT}.
+   * #MAX_FIRST_BUILD_WAIT}, and only if a scan has been measured: with an assumed cost, the {@link
+   * BypassLimiter} could admit a hundred times too many.
    */
   private CompletableFuture<Optional<EntryState>> limitLag(
       CompletableFuture<Optional<EntryState>> state, CacheEntry entry, PartitionTablets tablets) {
     CompletableFuture<Optional<EntryState>> copy = state.copy();
     long maxLagNanos = Math.max(services.maxLag().toNanos(), tablets.estimateScanNanos());
     CompletableFuture<?> firstBuild = entry.awaitFirstBuild();
-    if (canScanPartitions && !firstBuild.isDone()) {
+    if (canScanPartitions && tablets.rate().isMeasured() && !firstBuild.isDone()) {
       bypassAfter(
           copy, tablets, MAX_FIRST_BUILD_WAIT.toNanos() + maxLagNanos - entry.getLagNanos());
     }
