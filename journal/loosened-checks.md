@@ -174,3 +174,6 @@ Read by an independent tester (a model). No fault test changed.
 
 | Change | Verdict |
 |---|---|
+| `FlapDetectorTest` has 12 members instead of 6 | As strict: the limit is still two, with the same assertions. |
+| The master of `OwnerBalancerTest` is no owner by default | As strict: the cases keep six equal owners, and two new ones cover a master among them. |
+| Test clusters without a lag limit set `target_scheduling_delay=0s` | Right, since those tests would otherwise depend on the machine's load. Only unit tests and [one manual run](owner-weights-test.md) cover the weights. |

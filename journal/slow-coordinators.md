@@ -14,7 +14,7 @@ Owners were assigned by their work alone, and an owner started every query that 
 | And if all are slow? | Above a median of 25 ms no weight falls. | Moves would add builds to a saturated cluster. |
 | What moves first? | What has no state: the callers' choice between two owners, and the grouping of loads. Then the balancer replaces owners, three a second. | Moving the deltas at once costs a key index. |
 | Where does an excess of queries wait? | On the owner, before it decodes the plan and chooses the image (`OwnedQueryLimiter`) | A budget for what waiting queries retain would have to count runs that many states share. |
-| How many may run? | 16 of each shape, which bounds the versions that a lagging entry retains. All shapes together get a limit that falls only while the scheduling delay exceeds 25 ms, and counts a query for its first 100 ms. | A fixed limit would let queries that wait for one build block all hits. |
+| How many may run? | 16 of each shape ([later](owner-weights-test.md#the-limit-of-a-shape) up to 256), which bounds the versions that a lagging entry retains. All shapes together get a limit that falls only while the scheduling delay exceeds 25 ms, and counts a query for its first 100 ms. | A fixed limit would let queries that wait for one build block all hits. |
 | And the master? | Among six or more coordinators it has the weight 0. | Excluding it like a dead coordinator would move all its tables at once at each election. |
 
 ## What twelve coordinators showed
@@ -57,8 +57,8 @@ I had expected waiting queries to fill the heap. In the peak, with 245 queries o
 
 - A slow coordinator still parses the bodies and plans the queries of its own clients, and a slow master stays the master.
 - A saturated network link causes no scheduling delay, and so lowers no weight.
-- Sixteen queries that wait for a build also delay the hits of their shape. If a first build takes over 30 s, further queries of that shape are refused; before, they waited.
+- Queries that wait for a build with all permits of their shape also delay its hits. They are [no longer refused](bugs/cold-start-refusals.md).
 - Queries without an owner pass no such limit, and loads that saturate a coordinator by themselves still wait for seconds.
 - What waiting queries retain is bounded by their number, and is in no budget of bytes.
 - A view whose rebuild is deferred still scans without a bound. Building it when the limiter refuses its scan would also maintain views that are a true loss.
-- The release of a former owner's entries, the master's weight and the end of a dead caller's queries have unit tests, but no measurement. No threshold was tuned on many machines.
+- The release of a former owner's entries, the master's weight and the end of a dead caller's queries have unit tests and [a test on real processes](owner-weights-test.md), but no measured gain. No threshold was tuned on many machines.
