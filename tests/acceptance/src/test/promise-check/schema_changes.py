@@ -144,7 +144,10 @@ class SchemaChanger:
             return None
 
     def run_rewrite(self, kind, clause):
-        previous_rows = self.fetch_last_rewrite()
+        # A statement that changes nothing starts no job, so the previous one must be known.
+        while (previous_rows := self.fetch_last_rewrite()) is None:
+            if self.stop.wait(0.3):
+                return
         if not self.alter_table(kind, clause):
             return
         deadline, rows = time.monotonic() + REWRITE_TIMEOUT, None
