@@ -110,6 +110,7 @@ Another independent tester (a model) added these, and `TRUNCATE`. The machine wa
 | `disks` | Fourth | | Passed |
 | `upgrade` | Fourth | 9 restarts, 1 kill | Passed: 16,328 checks, with 42 pre-commits across changes of release |
 | `combined-recovery` | Fourth | 16 | Passed: 15,728 checks, with 9 swaps, 40 truncations, 21 rewrites and 2 safe stops. The drain and the settings were recovered. |
+| `combined` | Fourth | 15 | No wrong answer in 7,621, and 26,814 of the benchmark. It **failed** by two errors of the check, whose fixes were not run: it judged a `MODIFY COLUMN` that changed nothing by an earlier, cancelled job; and its producer discarded its last record, which the broker's log lacked too. |
 
 Findings:
 

@@ -61,7 +61,8 @@ def start_jobs(clients):
         sender.add_step([write])
         value = format_rows(write).replace("\n", f"\t{write.operation}\n")
         producer.produce(table, value, partition=partition)
-        producer.poll(0)
+        # The producer discards its queue when the last of these threads ends.
+        producer.flush(30)
         events["Kafka record"] += 1
 
     for table in TABLES:
