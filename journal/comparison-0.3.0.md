@@ -146,6 +146,23 @@ The machine was 57 to 59% idle, and the JIT compilers took 2.3 to 2.5 of the coo
 **Small loads have lost more than a tenth, and nothing was fixed.** At 4,000 a minute, the median p50 is 32% higher and the p99 56%, and one run exceeds G13's 100 ms.
 The host took more from the new build in two pairs. In the quiet pair the p50 is 9% higher, as in the [paired runs](small-load-latency.md), but the p99 is 79% higher; it is the 13th slowest load. At 20,000 that pair differs by 6 and 8%.
 
-The host does not explain the counts. In every pair the new build makes 12 to 19% more write calls for 2 to 4% more rowsets, and its coordinators take 1.3 to 2.1 more cores. Moves for heat caused such calls on 9 nodes, so repeat this with `max_concurrent_moves=0` first.
+The host does not explain the counts. In every pair the new build makes 12 to 19% more write calls for 2 to 4% more rowsets, and its coordinators take 1.3 to 2.1 more cores. Moves for heat caused such calls in the earlier pair, so repeat this with `max_concurrent_moves=0` first.
 
 Not run: large data and 600 s, on which G13 is defined, 120,000 loads a minute, and G21's upserts.
+
+### BI queries
+
+The [last changes to the cache](dashboard-cpu.md#results) had left the latency undecided, so here the earlier build is 205645f4, not 0.3.0. The command is `benchmark production --scenario bi --scale 1 --preload-rows 14000000 --warm-up-seconds 55 --seconds 20 --drain-seconds 5`,
+on a tmpfs. That is G23's rate on 40% of its rows. Nothing was refused.
+
+| Build | Seed | BI queries | Substring searches | Loads | Cores: coordinators, the busiest, nodes | Highest rowset count | Host, s |
+|---|---|---|---|---|---|---|---|
+| 205645f4 | 921 | 12 / 109 | 35 / 76 | 34 / 77 | 9.1, 3.4, 1.4 | 100, rising | 4 |
+| 06d0450b | 921 | 9 / 76 | 28 / 320 | 27 / 63 | 6.7, 2.3, 2.0 | 113, rising | 1 |
+| 205645f4 | 922 | 10 / 86 | 31 / 89 | 27 / 68 | 7.1, 2.9, 1.1 | 110 | 0 |
+| 06d0450b | 922 | 8 / 67 | 30 / 60 | 27 / 84 | 6.0, 2.4, 1.0 | 112 | 8 |
+| 205645f4 | 923 | 10 / 81 | 33 / 69 | 29 / 66 | 6.9, 2.9, 0.9 | 74 | 1 |
+| 06d0450b | 923 | 8 / 65 | 30 / 61 | 25 / 76 | 5.6, 2.2, 1.0 | 81 | 3 |
+
+**The median p99 of BI queries is 22% lower, and the coordinators take 15% less CPU time.** Both are outside the earlier build's range. The load p99 is higher in two pairs, but is the fourth or fifth slowest load.
+The searches' p99 of 320 is their fourth slowest, and was not examined.

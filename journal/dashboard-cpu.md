@@ -85,7 +85,7 @@ on a shared machine with a load average of 50 to 60. Each run verified 45,325 an
 
 **The aim was to halve the CPU time, and it fell by 14%.** Merges cost under half, but keyed views only 19% less: at this size their reads are a minority of their work, beside joins and the outer views.
 Latency was higher in both later runs. The machine's load may explain that, since one pair of runs with three coordinators, on 12 reserved cores and with most of the changes, had 11 / 141 before and 8 / 97 after.
-No run on an idle machine has decided it.
+[On an idle machine](comparison-0.3.0.md#bi-queries), and with the other changes to the cache, the latency is lower.
 
 ## What remains
 
