@@ -56,7 +56,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
 | [Misread files](bugs/misread-files.md), [CLIENTS-3](bugs/clients-3.md) | In a table of only text columns, a header line cannot be told from a row. One substituted `?` inside a word is accepted. | The bytes are those of valid input. | none |
 | [Commit gate](commit-record.md) | A commit of several tables can wait for as long as read-modify-write holds alternate on them. | No fix tried. | none |
-| [Table swap](bugs/table-swap-loses-loads.md) | A copy through a file or a client counts only from its first load. A catch-up `INSERT` of only the new rows is refused, and so is a partition that both tables dropped with `FORCE`. | No query names the source, and a filter cannot be checked. | `table-swap.test` |
+| [Table swap](bugs/table-swap-loses-loads.md) | A copy through a file or a client counts only from its first load, as does one through a third table whose source has been replaced since. A catch-up `INSERT` of only the new rows is refused, and so is a partition that both tables dropped with `FORCE`. | No query names the source, and a filter cannot be checked. | `table-swap.test` |
 | [Overloaded nodes](bugs/group-write-collapse.md) | Loads can time out in the first 30 s of a sudden overload. Streams have no `GroupWindow`. | The window learns from finished groups. | none |
 | [Write path](write-path-test.md) | A stream can fail retryably if it has left out two nodes, or if its pins are unanswered during a move. While memory is short, a stalled partial update that deletes and rewrites a key fails as invalid. | Found by reading. | none |
 | [Production traffic](production-traffic.md) | Once, at a load average of 200, 200 small two-phase writers got "No master answered". | Not reproduced. | none |
@@ -90,7 +90,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Query after moves](bugs/query-after-moves.md) | A query that has returned rows fails if all replicas of a tablet have moved, one to a node that joined after it began. | Found by reading. | none |
 | [Panels](dimension-joins.md) | Paging over all hubs scans for its first 15 refreshes. After a large compaction of a dimension, a panel's queries wait for its new join. A portal's top rows scan for over 14 refreshes. Top groups over a join cost time for each group. A join whose derived runs exceed a quarter of the cache is computed again at each refresh. | No fix tried. | none |
 | [BI queries](query-floods.md) | In the first half minute after a cold start at G23's rate, their p99 is up to 18 s. The keyed views of one table run on [two coordinators at most](dashboard-cpu.md). | They wait for first builds. Sharding by key was not tried. | none |
-| [View positions](bugs/view-column-order.md) | Two joined columns of one name are not told apart. A column that is renamed below a set operation fails the view. | No fix tried. | none |
+| [View positions](bugs/view-column-order.md) | Two joined columns of one name are not told apart. A column that is renamed below a set operation fails the view. At level 3, a view that takes a `*` by position is not protected against a new last column, or another relation that takes a name which it reads. | Refusing the last two needs the remedy of level 4. | none |
+| [Filter costs](cache-runs-test.md#does-a-dashboard-still-get-its-views) | A time window with `a = N OR b = N` scans, which is 1.4 to 1.7 times slower than an entry. One with a wide range of another column is maintained, and 4 to 6 times slower than a scan. | One run on 2 million rows. | none |
 | [Keyed views](keyed-views.md) | They are not copied from peers. At a cold start, a portal's join builds and rejects a view for all customers. A key with half of a table's rows makes a refresh as slow as a scan, while `EXPLAIN` says `incremental`. An overflow in a row that the join excludes fails the scan but not the view. An error in one outer view drops those of its plan. | No fix tried. | none |
 | [Generated SQL](generated-sql.md) | A list of rows with three or more fields and a NULL, and an OR of ANDs, compare every element. A sum of 900 terms beside an aggregate and a computed group key exceeds the limit on expressions. | No fix tried. | none |
 | [SECURITY-1](bugs/security-1.md) | A query's duration and memory use depend on the rows that a view hides. | No fix tried. | none |
@@ -101,8 +102,9 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA8](bugs/ra8.md) | The background check compares no DOUBLE sums. | No fix tried: compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [Zones](zones-test.md) | A zone that returns after `stale_rowset_retention` copies whole replicas of busy tablets. Meanwhile heat moves skip its tablets. Commit logs and redo logs are not rebalanced over zones. A clone from a silent source holds its slots for its whole timeout. While only some nodes have a zone, rebalancing fills the others. | `CompactionHolds` covers six versions. | none |
 | [Stored epochs](master-test.md) | For up to 20 s after an election in a large cluster, a restarted node is noticed only when a command to it fails. A stopping coordinator can log a harmless `Event loop task failed`. | Found by reading; no fix tried. | none |
-| [Maintenance](maintenance.md) | With three racks, a log that was created during one drain can keep the next rack unsafe to stop. An export before the cut-over is final omits drains and setting overrides. | The first is from reading. | none |
+| [Maintenance](operations-test.md) | An export before the cut-over is final omits drains and setting overrides. A node with postponed repair can raise the alert for a lost replica early. A lagging coordinator can use a variable's old value just after `SET GLOBAL`. | The second is from reading. | none |
 | [Diagnosis](diagnosis.md) | No node is named if half are slow, or if a disk only reads slowly. The console fetches 1.2 MB every 2 s for 3,000 tables. Many accounts evict each other's rows of `statement_activity`. | No fix tried. | none |
+| [Listings](bugs/activity-listing-memory.md) | Unread listings can fill `retained_parse_trees`; other users' listings then wait 30 s and fail retryably. An administrator's listings reserve no memory. A very busy coordinator can omit [its own rows](combined-check.md), with a warning. | No fix tried. | none |
 | [Promise check](combined-check.md) | Five queries took 20 to 37 s after network faults. | Probably the check's own proxy, which is corrected. | none |
 | [Jobs](jobs-test.md) | A node that answers heartbeats but no scan holds each step of the replica check for an hour. A failed check raises no alert. A coordinator with `replica_check_interval=0s` cancels the passes that it is assigned. `RESUME JOB` of a finished job is error 1213. | No fix tried. | none |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
