@@ -165,8 +165,9 @@ and [open-bugs.md](open-bugs.md) lists what remains of them.
 - Independent tests of [the write path](write-path-test.md), [load input](load-input-test.md), [the query path](query-path-test.md) and [jobs](jobs-test.md)
 - Independent tests of [shared redo logs](shared-precommits-test.md), [heat placement](placement-test.md), [the key index](key-index-test.md), [keyed views](keyed-test.md), [cached panels](panels-test.md), [look-ups](look-up-test.md) and [indexes](secondary-indexes-test.md)
 - Independent tests of [the master](master-test.md), [zones](zones-test.md), [owners and the cache on disk](cache-owners-test.md), [transactions and commit logs](commits-test.md), [Routine Load](routine-load-test.md), [changes without a rewrite](live-changes-test.md) and [rewrites](rewrites-test.md)
-- Independent tests of [shared index entries](shared-entries-test.md), [cache runs](cache-runs-test.md), [table swaps](table-swap-test.md) and [maintenance, settings and diagnosis](operations-test.md)
+- Independent tests of [shared index entries](shared-entries-test.md), [cache runs](cache-runs-test.md), [owners' weights](owner-weights-test.md), [table swaps](table-swap-test.md) and [maintenance, settings and diagnosis](operations-test.md)
 - [The promise check of all features together](combined-check.md)
+- [Long tests, seeds, the soak and the archive of release 0.4.0](final-verification.md)
 - [Alternating runs against release 0.3.0](comparison-0.3.0.md)
 - [Production traffic on many machines](many-machines.md)
 - [The goals at full size on one machine](goals-on-one-machine.md)

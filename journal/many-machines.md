@@ -174,3 +174,60 @@ All 3,898 loads became visible exactly once, 673 of them in two phases and 38 ve
 ## Fifth run: the whole target, and its faults
 
 **Question.** With the three limits of the fourth run addressed, what happens at 1 GB/s, which share holds for ten minutes, and what do the faults of G28 cost at that share?
+
+New machines of the same sizes, with clients on all coordinators except in run 2. Shares apply to the bytes, the large loads and the BI and selective queries; 120 simple queries a second come on top.
+Runs 1 to 3 have 1,000,000 tablets in 3,000 tables, and commit 1543063b. Runs 4 and 5 have 100,000 in 200, the testers' fixes, and 8 nodes fewer, which had not been started again after run 3. Each row is **one run.**
+Of 4.4 million checked answers none was wrong. The tables of run 2 were dropped before most of its checks.
+
+| Run | Share of G26 | Seconds | Loads | Queries |
+|---|---|---|---|---|
+| 1 | A half, with a peak, from a cold start | 15 before the peak | 476 / 2,116 | 92 / 597 |
+| | | 20 from its start | 1,469 / 11,129 | 14,851 / 18,653 |
+| 2 | **The whole,** without a peak | 60 | **Collapse:** 454 of 1,012 MB/s became visible in time | No selective query was answered in time. |
+| 3 | A quarter, without a peak | The first 260 | 216 / 1,600 | 40 / 4,855 |
+| | | All 600 | 237 / 2,939 | **Two of six selective shapes failed** from an election at second 269 on |
+| 4 | A quarter, without a peak | 120, after two faults | 201 / 1,262 | 37 / 250 |
+| 5 | A half, without a peak | The first 120 | 560 / 3,054 | 87 / 691 |
+
+**No share that was tried has both p99s under 1 s, so G26 is not met at any of them.** Half of the target is carried with level rowset counts, no refusal and a query p99 under 1 s, but the slowest loads take 3 s.
+They are two-phase loads, which wait for the slowest writer of their checkpoint and then for a second barrier, write, commit and publish.
+
+| Mean ms of large loads, on one driver | prepare | parse | forward | queue | write | commit | publish |
+|---|---|---|---|---|---|---|---|
+| Run 4 | 49 | 32 | 29 | 29 | 75 | 66 | 63 |
+| Run 5 | 81 | 67 | 76 | 85 | 193 | 117 | 111 |
+
+| Coordinators | User | Kernel and tunnels | Other tenants | Idle | Sent, MB/s |
+|---|---|---|---|---|---|
+| Run 3, a quarter | 13-24% | 12-23% | 4-33% | 38-70% | 53-87 |
+| Run 5, a half | 21-42% | 14-26% | 2-26% | 30-56% | 72-203 |
+| Run 2, the whole; without the first master | 31-53% | 21-29% | 1-27% | 12-46% | 156-257 |
+
+**The limit.** The coordinators send 3.2 to 3.4 bytes for each loaded byte: to the owner, to the redo log and to three replicas. None of these machines ever sent over 260 MB/s through its tunnels, so eleven carry at most 0.85 GB/s, with no room for a peak.
+In run 2 their links were full while a quarter of their CPU time was idle. Messages of the journal then waited for seconds, and the master changed ten times. The whole target needs faster links, which were not available.
+
+What else stands in the way:
+
+1. **Round trips to the master.** At a half, a barrier round still takes 50 to 100 ms, although the master owns nothing. It sends about 8,000 publish calls a second. A load has three such trips, and one with two phases has six.
+   Overlapping the rounds and relieving the master shortened `prepare` from about 320 to 100 ms with a peak, on other machines; without one it stayed near 90.
+2. **A new master moves owners, and BI queries can collapse.** See the faults.
+3. **Memory in a collapse.** In run 2 one coordinator's live heap reached 15 of 16 GB, of which its budgets knew about 5. It did not exit, and 1.4 GB were live afterwards. No heap dump was taken at the time.
+
+Three defects came from these runs:
+
+- **The driver** gave the one process that sends all BI and selective queries a twelfth of the connections. So run 1 could answer at most 833 at once, and drained its backlog slowly. That also affects run 1 of the fourth visit.
+- **16 queries of a shape at once** were too few at these round trips. The limit is [now up to 256](owner-weights-test.md).
+- **A query that had waited kept its old versions** if the catalog had changed meanwhile, which the logs of two-phase loads do all the time. The cache no longer has those versions, so it scans, and the queue grows.
+  `PlanImages` now lets it read the newest image unless its own tables, a view or an account changed. This was found by reading, after run 3 had stayed collapsed on idle machines. Run 4 did not collapse even without it, so its gain is not shown.
+
+### Faults
+
+| Fault | Run | Longest stall in ms | Worst p99 of loads, queries | Afterwards |
+|---|---|---|---|---|
+| The master is killed | 4 | 659 | 1,372, 421 | When it returned 30 s later: 6,427, 1,714, for 10 s |
+| The same | 5 | 1,467 | 8,276, 891 | **From 30 s later the BI and selective queries collapsed,** until the run ended 35 s after that. Their tables' owners had moved four times. |
+| The master is paused for 5 s | 4 | 1,351 | 5,292, 4,749: its own clients | Normal after 10 s |
+| A zone's 336 nodes are killed for 45 s | 3 | 1,000 or less for most tables | 2,000 to 3,900 for their loads | **Two tablets had no majority,** one of them for 33 s, until repair had copied a replica. Why they had two replicas in that zone is not known. |
+| All coordinators are killed and started | 3 | 14,862 | Over 30 s | 186 loads were unfinished at the end, 45 s later, or had been abandoned. |
+
+The queries of run 3 had collapsed before its faults, and show nothing. **G28 is not met at this size.**

@@ -81,8 +81,9 @@ monitoring, and memory estimates that no run has shown to fail.
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | [Cache costs](cache-costs.md) | Upserts of uniformly drawn keys that do not fit the key index are read from the nodes. Past the rate that those reads can follow, panels were slower than scans. | The wait for a rebuild is now limited, but that run was not repeated. | none |
 | [Slow coordinators](slow-coordinators.md) | A peak that saturates the coordinators delays loads and queries by seconds, until about 8 s after its end. What waiting queries retain is bounded by their number, not in bytes (S12). A slow coordinator still parses its own clients' bodies, and a saturated link lowers no weight. | Redirecting loads was not tried. | none |
+| [Many machines](many-machines.md#fifth-run-the-whole-target-and-its-faults) | **At 500 MB/s, BI and selective queries collapsed 30 s after a failover.** With full links the master changes again and again, and one coordinator's live heap reached three times what its budgets knew (S12). A returning coordinator delays loads for 10 s. | Each was seen once. A new master moves the owners of its own and of slow coordinators' tables at once. | none |
 | [Costly queries](query-floods.md) | Under a flood of them, under half of the possible rate is answered. Keyed views do not check the cost of a pulled-up filter. Where publishes always exceed `target_publish_latency`, large scans and builds are slow for two to four minutes. | The pacer stays at its minimum while a third of the CPU is idle. | none |
-| [Owners](query-owners.md) | A routed result over 4 MiB is computed twice, once for each shape in ten minutes. Each owner builds and rejects an oversized view by itself. A view whose rebuild is deferred scans without a bound. | No fix tried. | none |
+| [Owners](query-owners.md) | A routed result over 4 MiB is computed twice, once for each shape in ten minutes. Each owner builds and rejects an oversized view by itself. A view whose rebuild is deferred scans without a bound. Once all permits of a shape wait for a build, the same user's hits of that shape wait too. | No fix tried. | none |
 | [Cache on disk](cache-on-disk.md) | A kill under load loses the entries of every busy partition. A coordinator that restarts alone does not get its tables back. Learned sizes are not saved. An arrangement's file keeps a dropped column. | Rows would have to be logged before their commit. | none |
 | Node memory | `answersCachedTopGroupsWithinMemoryOfScan` once got `MEMORY_LIMIT` in its uncached query, on a busy machine. | By reading, `ReplicaSelector` can put most groups on one node, and the retry does the same. | none |
 | [Key index](key-index-test.md) | Upserts with long strings cause gaps and drop the index while the delta logs are full. While an owner fails probes, every peer may fill an index of its own. | The memory estimate ignores string lengths. | none |
@@ -101,6 +102,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Cloned rowsets](bugs/cloned-rowsets.md) | Until a moved replica of a young, busy tablet is compacted, loads with a version of their own get retryable refusals. With a `max_rowset_count` below 500, two such moves can stop all loads. | Promotions now wait, but no reply reveals the limit. Admission by a majority of the replicas was not tried. | `admitsUngroupedLoadBesideUncompactedClones`, `loadsContinueWhileMajorityIsDecommissioned` |
 | [RA8](bugs/ra8.md) | The background check compares no DOUBLE sums. | No fix tried: compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [Zones](zones-test.md) | A zone that returns after `stale_rowset_retention` copies whole replicas of busy tablets. Meanwhile heat moves skip its tablets. Commit logs and redo logs are not rebalanced over zones. A clone from a silent source holds its slots for its whole timeout. While only some nodes have a zone, rebalancing fills the others. | `CompactionHolds` covers six versions. | none |
+| [Zone loss](many-machines.md#fifth-run-the-whole-target-and-its-faults) | Two of a million tablets had no majority after a zone was lost, until repair had copied a replica. | Seen once, after an overload. Their placement was not recorded. | none |
 | [Stored epochs](master-test.md) | For up to 20 s after an election in a large cluster, a restarted node is noticed only when a command to it fails. A stopping coordinator can log a harmless `Event loop task failed`. | Found by reading; no fix tried. | none |
 | [Maintenance](operations-test.md) | An export before the cut-over is final omits drains and setting overrides. A node with postponed repair can raise the alert for a lost replica early. A lagging coordinator can use a variable's old value just after `SET GLOBAL`. | The second is from reading. | none |
 | [Diagnosis](diagnosis.md) | No node is named if half are slow, or if a disk only reads slowly. The console fetches 1.2 MB every 2 s for 3,000 tables. Many accounts evict each other's rows of `statement_activity`. | No fix tried. | none |
@@ -118,7 +120,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
-| [Release archive](shared-precommits-test.md) | `THIRD-PARTY.txt` names each library's licence and links to the library, but about 45 jars contain no licence text. Some BSD licences require one. | No fix tried. | none |
+| [Release archive](final-verification.md) | `THIRD-PARTY.txt` names each library's licence but has no texts, and 52 of the 90 jars contain none. BSD, MIT and LGPL licences require one. | No fix tried. | none |
 | **Only before a final cut-over, or with data of earlier releases** | | | |
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit without a redo log regains no lost copy. | No call reads staged rows. | none; `PrecommitDurabilityTest` has the documented behavior |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | none |

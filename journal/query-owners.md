@@ -12,7 +12,7 @@ None of the rejected options was built.
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | What travels? | The logical plan. Its caller has checked the privileges and folded the session into it. | SQL text needs the session's state and a second planning. A stage at the caller's versions returns partial groups, and keyed views and joins of views would each need a call of their own. |
-| At which versions? | The owner's newest image that is no older than the caller's and has the same catalog and accounts (`CatalogHistory`). The caller could have pinned that one itself. | Exactly the caller's image: the owner would retain thousands of images, and revert its states for every late query. |
+| At which versions? | The owner's newest image that is no older than the caller's and has the same catalog and accounts (`CatalogHistory`), or [differs only in what the plan does not use](many-machines.md#fifth-run-the-whole-target-and-its-faults) (`PlanImages`). The caller could have pinned that one itself. | Exactly the caller's image: the owner would retain thousands of images, and revert its states for every late query. |
 | Which queries? | Those that could have entries over a table of 100,000 rows or more, decided for each plan shape | All: look-ups would pay a hop for nothing. |
 | Who owns them? | The first two coordinators of their table, so that its rows reach one coordinator besides the one that writes them. A busy table's 64 *query groups* can move apart. | A hash of the plan: each coordinator would own some panel of every table, and need all deltas. |
 | How many? | Two, both in use | One would save half again, but its death is a cold start. An idle standby's entries save nothing, so their accounts would drop them. |

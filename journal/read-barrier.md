@@ -17,3 +17,5 @@ The barrier then took 91 to 100 ms on average, which was the whole median of a c
 | **A further round every 10 ms while the last is older than 5 ms** | Chosen. It sends at most 100 requests a second for each coordinator, and nothing more than before while rounds are fast. At most 16 overlap. |
 
 A round still serves only the callers that arrived before its start, so the safety argument is unchanged.
+
+On the [next machines](many-machines.md#fifth-run-the-whole-target-and-its-faults) a round took 50 to 100 ms at that traffic, and the barrier about 100: one round and a half had become little more than one. No run has this change alone.
