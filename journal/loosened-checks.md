@@ -177,3 +177,7 @@ Read by an independent tester (a model). No fault test changed.
 | `FlapDetectorTest` has 12 members instead of 6 | As strict: the limit is still two, with the same assertions. |
 | The master of `OwnerBalancerTest` is no owner by default | As strict: the cases keep six equal owners, and two new ones cover a master among them. |
 | Test clusters without a lag limit set `target_scheduling_delay=0s` | Right, since those tests would otherwise depend on the machine's load. Only unit tests and [one manual run](owner-weights-test.md) cover the weights. |
+
+## The slow update
+
+`SlowUpdateTest` now runs its `UPDATE` with `enable_result_cache = false`, because a cached read made the third attempt fast enough to commit. Its workload and assertions are unchanged, so a reviewer (a model) who did not write the change found it as strict.

@@ -203,15 +203,15 @@ They are two-phase loads, which wait for the slowest writer of their checkpoint 
 | Run 5, a half | 21-42% | 14-26% | 2-26% | 30-56% | 72-203 |
 | Run 2, the whole; without the first master | 31-53% | 21-29% | 1-27% | 12-46% | 156-257 |
 
-**The limit.** The coordinators send 3.2 to 3.4 bytes for each loaded byte: to the owner, to the redo log and to three replicas. None of these machines ever sent over 260 MB/s through its tunnels, so eleven carry at most 0.85 GB/s, with no room for a peak.
+**The limit.** The coordinators send 3.2 to 3.3 bytes for each loaded byte: to the owner, to the redo log and to three replicas. None of these machines ever sent over 260 MB/s through its tunnels, so eleven carry under 0.9 GB/s, with no room for a peak.
 In run 2 their links were full while a quarter of their CPU time was idle. Messages of the journal then waited for seconds, and the master changed ten times. The whole target needs faster links, which were not available.
 
 What else stands in the way:
 
-1. **Round trips to the master.** At a half, a barrier round still takes 50 to 100 ms, although the master owns nothing. It sends about 8,000 publish calls a second. A load has three such trips, and one with two phases has six.
-   Overlapping the rounds and relieving the master shortened `prepare` from about 320 to 100 ms with a peak, on other machines; without one it stayed near 90.
+1. **Round trips to the master.** At a half, a barrier round still took 40 to 106 ms in run 1, although the master owns nothing. It sends about 8,000 publish calls a second. A load has three such trips, and one with two phases has six.
+   Overlapping the rounds and relieving the master shortened `prepare` from about 320 to 100 ms with a peak, on other machines; without one from 100 to 80.
 2. **A new master moves owners, and BI queries can collapse.** See the faults.
-3. **Memory in a collapse.** In run 2 one coordinator's live heap reached 15 of 16 GB, of which its budgets knew about 5. It did not exit, and 1.4 GB were live afterwards. No heap dump was taken at the time.
+3. **Memory in a collapse.** In run 2 one coordinator's live heap reached 15 of 16 GB, of which its budgets knew about 4. It did not exit, and 1.4 GB were live afterwards. No heap dump was taken at the time.
 
 Three defects came from these runs:
 
@@ -225,9 +225,9 @@ Three defects came from these runs:
 | Fault | Run | Longest stall in ms | Worst p99 of loads, queries | Afterwards |
 |---|---|---|---|---|
 | The master is killed | 4 | 659 | 1,372, 421 | When it returned 30 s later: 6,427, 1,714, for 10 s |
-| The same | 5 | 1,467 | 8,276, 891 | **From 30 s later the BI and selective queries collapsed,** until the run ended 35 s after that. Their tables' owners had moved four times. |
+| The same | 5 | 1,467 | 8,276, 891 | **From 30 s later the BI and selective queries collapsed,** until the run ended 35 s after that. Owners had moved almost every second since the election. |
 | The master is paused for 5 s | 4 | 1,351 | 5,292, 4,749: its own clients | Normal after 10 s |
-| A zone's 336 nodes are killed for 45 s | 3 | 1,000 or less for most tables | 2,000 to 3,900 for their loads | **Two tablets had no majority,** one of them for 33 s, until repair had copied a replica. Why they had two replicas in that zone is not known. |
+| A zone's 336 nodes are killed for 45 s | 3 | 460 to 2,050 on eleven drivers | Loads 2,500 to 6,000 on ten | **Two tablets had no majority,** one of them for 33 s, until repair had copied a replica. Why they had two replicas in that zone is not known. |
 | All coordinators are killed and started | 3 | 14,862 | Over 30 s | 186 loads were unfinished at the end, 45 s later, or had been abandoned. |
 
 The queries of run 3 had collapsed before its faults, and show nothing. **G28 is not met at this size.**

@@ -18,4 +18,4 @@ The barrier then took 91 to 100 ms on average, which was the whole median of a c
 
 A round still serves only the callers that arrived before its start, so the safety argument is unchanged.
 
-On the [next machines](many-machines.md#fifth-run-the-whole-target-and-its-faults) a round took 50 to 100 ms at that traffic, and the barrier about 100: one round and a half had become little more than one. No run has this change alone.
+On the [next machines](many-machines.md#fifth-run-the-whole-target-and-its-faults) a load's `prepare` took about 100 ms with a peak, against 320 before, and about 80 without one, against 100. The master also owned no tables there, and no run has this change alone.
