@@ -146,7 +146,18 @@ The machine was 57 to 59% idle, and the JIT compilers took 2.3 to 2.5 of the coo
 **Small loads have lost more than a tenth, and nothing was fixed.** At 4,000 a minute, the median p50 is 32% higher and the p99 56%, and one run exceeds G13's 100 ms.
 The host took more from the new build in two pairs. In the quiet pair the p50 is 9% higher, as in the [paired runs](small-load-latency.md), but the p99 is 79% higher; it is the 13th slowest load. At 20,000 that pair differs by 6 and 8%.
 
-The host does not explain the counts. In every pair the new build makes 12 to 19% more write calls for 2 to 4% more rowsets, and its coordinators take 1.3 to 2.1 more cores. Moves for heat caused such calls in the earlier pair, so repeat this with `max_concurrent_moves=0` first.
+The host does not explain the counts. In every pair the new build makes 12 to 19% more write calls for 2 to 4% more rowsets, and its coordinators take 1.3 to 2.1 more cores.
+
+**Moves for heat are the cause.** Commit c925de93 ran alternately with and without them, at 4,000 loads a minute and with a window of 25 s:
+
+| Seed | Loads by default | With `max_concurrent_moves=0` | Write calls | Coordinators' cores | Clones by default | Host, s |
+|---|---|---|---|---|---|---|
+| 920 | 27.8 / 62 | 22.7 / 56 | 21,513; 18,387 | 4.5; 3.8 | 556 | 24; 11 |
+| 921 | 26.1 / 63 | 23.9 / 50 | 22,340; 19,265 | 4.6; 4.1 | 592 | 3; 2 |
+| 922 | 23.2 / 88 | 23.8 / 64 | 22,685; 19,023 | 4.2; 4.1 | 320 | 4; 2 |
+
+Without moves the latencies are in the range that 0.3.0 had above. The moves begin at a node load of 0.3, which tiny loads reach by their versions alone, and they were still going on in the window.
+They also lowered the highest rowset count at 20,000 loads a minute. A higher threshold for a load that consists of versions is the next thing to try; it was not changed without a run of production traffic.
 
 Not run: large data and 600 s, on which G13 is defined, 120,000 loads a minute, and G21's upserts.
 

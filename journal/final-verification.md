@@ -15,7 +15,8 @@ They include those of loads, recovery, Flink, Routine Load, repair, heap exhaust
 | `ViewPropertyTest` | Stopped after ten minutes, at shape 25 of 34. Shapes 9 and 10 had failed, and their messages were lost with the process. Both passed on the same product classes with the fixture of "Combine only lookups of one class in ViewFixture", and so did shapes 25 to 34. |
 | `CacheDifferentialTest` | Both long tests passed, with 10 rounds each. The full run of a million answers has 420. The class was stopped after ten minutes, in its short tests. |
 | `GeneratedQueryTest`, `MixedExpressionTest` | Passed with 2,000 and 5,000 queries instead of 100,000. |
-| `HeatPlacementTest`, `DistributedTpchTest`, both `RandomPlanTest`s | Not finished. |
+| `DistributedTpchTest` | Passed later, and is not in the counts above. |
+| `HeatPlacementTest`, both `RandomPlanTest`s | Not finished. |
 | `RepairProgressTest`, `MutatedQueryTest`, `TpchTest`, `SqlLogicCorpusTest` | Not run, for lack of time. |
 | `PlannerBenchmarkTest`, `ViewBenchmarkTest`, `ScanBenchmarkTest` | Not run: they are benchmarks. |
 
@@ -58,3 +59,17 @@ It was built from 023e73ad, and unpacked outside any checkout. The steps were th
 
 On 7eabe01d, with a filled Maven repository, `bin/yardmaster benchmark production --scale 0.02` built the project and exited with 0.
 No load or query failed, and 955 answers were verified. Its report said `"sustained": false`, at a load average of about 140. `bin/yardmaster demo` then passed too.
+
+## The soak
+
+**No run lasted the intended hour, and level memory is not shown.** Both had production traffic of every kind on three coordinators with heaps of 2 GiB and three nodes, truncated their partitions every two minutes, and had no faults.
+
+| Build | Traffic | Result |
+|---|---|---|
+| fac44a18 | 3 MB/s and 45 queries a second | It stopped after 39 minutes, when another test filled the disk. Its 29,690 loads and 102,175 queries had no refusal, but their answers were never checked. |
+| d95b22d6 | Twice that, for 18 minutes | No request failed, and all 100,764 answers were verified. Loads took 15 / 176 ms, and queries 5 / 43. |
+
+In the second run, threads and descriptors were level from its middle on. The heaps after a collection were 118 to 132 MiB in its first eighth, 228 to 232 in its fourth and 271 to 301 in its last, so they were still growing by about 7 MiB a minute.
+The result cache was below its limit, and grew like that in [earlier soaks](soak.md), but its share was not recorded. The highest rowset count stayed at 192 or 193.
+
+[A real power loss](many-machines.md#power-loss-under-large-and-two-phase-loads) lost nothing.

@@ -50,7 +50,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Indexes](bugs/index-stalls-partitions.md) | A transaction that has committed rows together with their index entries stalls its partitions while the index's own tablet has no majority. | `DROP INDEX` releases it. | none |
 | [Indexes](bugs/index-fails-loads.md) | A streamed or ungrouped load fails, retryably, if only the index's replicas lose their majority during its write. After a recovery, a former build stays `PAUSED` beside the new one. Shared CTEs and most joins use no index. | No fix tried. | none |
 | [Heat moves](bugs/stream-after-heat-moves.md) | A stream fails, retryably, if its coordinator pauses for over 4 s while a move waits for it. Moves that a new master takes over may pause commits. | Shown in the simulator; the second by reading. | none |
-| [Small loads](comparison-0.3.0.md#small-loads-on-300-nodes) | **On 300 nodes they have lost more than a tenth against 0.3.0** (G13, G16): 9 to 38% at the median, and 20 to 79% at the p99, with 12 to 19% more write calls. | [On 30 nodes](small-load-latency.md), 72% of the added CPU time was the JIT compiler's. An earlier start of groups did not pay. | none |
+| [Small loads](comparison-0.3.0.md#small-loads-on-300-nodes) | **On 300 nodes they have lost more than a tenth against 0.3.0** (G13, G16): 9 to 38% at the median, and 20 to 79% at the p99, with 12 to 19% more write calls. | Without moves for heat they are as fast as before. A higher threshold for those was not tried. | none |
 | [Split retries](bugs/split-retries.md) | A table with a SUM column splits a repeated group into groups of 4 MiB that run alone. | Only the attempt knows whether it looked sums up. | none |
 | [INSERT VALUES](full-scale-writes.md) | A row of `INSERT ... VALUES` costs ten times a row of CSV. | It needs a second grammar for literals. | none |
 | [Key index](key-index.md) | A partial update that omits a NOT NULL column without a default reads every key from the nodes. | The index is not used by loads. | none |
