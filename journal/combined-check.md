@@ -121,3 +121,8 @@ Findings:
 
 The scripts that reproduce earlier bugs ran on the first build, and 107 of 115 passed. The other eight are the same as above, for the same reasons, and the three with a staged pre-commit passed on the third build with `max_logged_load_bytes=0`.
 A repetition on the third build was stopped when the disk filled up, after 38 had passed and four had not: one needs level 1, and three failed at that time and passed afterwards.
+
+### The release's code
+
+`combined` **passed** on c925de93, after which only documents changed: 12,998 checks and 27,235 answers of the benchmark, under 253 s of faults, with 7 swaps and 11 finished rewrites.
+One earlier attempt had not started, because a test cluster held one of its ports. The other parts were not repeated after the fourth build.

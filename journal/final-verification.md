@@ -73,3 +73,8 @@ In the second run, threads and descriptors were level from its middle on. The he
 The result cache was below its limit, and grew like that in [earlier soaks](soak.md), but its share was not recorded. The highest rowset count stayed at 192 or 193.
 
 [A real power loss](many-machines.md#power-loss-under-large-and-two-phase-loads) lost nothing.
+
+## Seeds that did not finish
+
+The 1,000 seeds from 2,300,000 were stopped after 200 s on 16 threads: the old generation of 1 GiB was full, and two thirds of the time went into full collections. Those from 2,100,000 had stalled similarly on an earlier build.
+Neither batch has a verdict. With the 2,000 seeds that passed on c925de93, this release has had about 7,000 of the intended 100,000.

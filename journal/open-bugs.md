@@ -108,6 +108,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [Diagnosis](diagnosis.md) | No node is named if half are slow, or if a disk only reads slowly. The console fetches 1.2 MB every 2 s for 3,000 tables. Many accounts evict each other's rows of `statement_activity`. | No fix tried. | none |
 | [Listings](bugs/activity-listing-memory.md) | Unread listings can fill `retained_parse_trees`; other users' listings then wait 30 s and fail retryably. An administrator's listings reserve no memory. A very busy coordinator can omit [its own rows](combined-check.md), with a warning. | No fix tried. | none |
 | [Promise check](combined-check.md) | Five queries took 20 to 37 s after network faults. | Probably the check's own proxy, which is corrected. | none |
+| [Simulator](final-verification.md#seeds-that-did-not-finish) | Batches of 1,000 seeds from 2,000,000 on can fill the heap of `bin/simulate` with 16 threads, and then do not finish. | Batches of 500 with `--threads 6` finish. What the heap retains was not examined. | none |
 | [Jobs](jobs-test.md) | A node that answers heartbeats but no scan holds each step of the replica check for an hour. A failed check raises no alert. A coordinator with `replica_check_interval=0s` cancels the passes that it is assigned. `RESUME JOB` of a finished job is error 1213. | No fix tried. | none |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
